@@ -365,7 +365,16 @@ async def test_lines_that_were_changed_after_the_backup_outlast_its_restore(tmp_
             with database.open_reader(tmp_path / "data" / "feed" / "feed" / database.FILE_NAME) as reader:
                 return reader.execute("SELECT 1 FROM store_entries WHERE key = 'feed/cameras/new'").fetchone()
 
+        async def list_layout_actions():
+            return [action for action in await room.list_actions() if action.action == "set_lines_and_zones"]
+
+        def count_saved_actions():
+            with database.open_reader(tmp_path / "data" / "feed" / "feed" / database.FILE_NAME) as reader:
+                return len(reader.execute("SELECT 1 FROM store_entries WHERE key GLOB 'feed/actions/*'").fetchall())
+
         await wait_until(has_copy)
+        expected_actions = await list_layout_actions()
+        await wait_until(lambda: count_saved_actions() == len(expected_actions))
         stopped_roles = roles[:-1] if is_service_running else roles
         for role, name in list(room.launcher.processes):
             if role in stopped_roles:
@@ -378,6 +387,7 @@ async def test_lines_that_were_changed_after_the_backup_outlast_its_restore(tmp_
         }
         action = (await room.list_actions())[-1]
         assert (action.action, set(action.changes)) == ("restore_lines_and_zones", {"camera", "cleared", "new"})
+        await poll_until(list_layout_actions, lambda actions: actions == expected_actions)
 
 
 async def test_a_stopping_edge_reports_the_time_that_it_would_defer(tmp_path, monkeypatch):

@@ -1,6 +1,7 @@
 """What operators set for each camera, and the log of their changes. The store holds both, for every feed service."""
 
 import asyncio
+import contextlib
 import secrets
 from collections.abc import Mapping, Sequence
 from typing import Any, Literal
@@ -8,16 +9,17 @@ from typing import Any, Literal
 import msgspec
 from msgspec import Struct
 
-from dpsplit.common.errors import ConflictError
+from dpsplit.common.errors import ConflictError, DpsplitError
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.protocol.account_messages import OperatorAction, check_reason
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.control_room_messages import AlertKind, ChangeRequest
 from dpsplit.store.interface import ABSENT_REVISION, MAX_VALUE_BYTES, Entry, Store, Transaction
-from dpsplit.store.records import decode_record, encode_record, read_record
+from dpsplit.store.records import decode_record, encode_record, read_record, verify_checksum
 
 CAMERA_PREFIX = "feed/cameras/"
-_ACTION_PREFIX = "feed/actions/"
+ACTION_PREFIX = "feed/actions/"
+LAYOUT_ACTION = "set_lines_and_zones"
 # Each change of a camera rewrites one of a few keys, which services poll. A single key would serialise the changes.
 CHANGE_PREFIX, _CHANGE_KEY_COUNT = "feed/changes/", 64
 _TRANSACTION_CAMERA_COUNT = 16  # the largest layouts then fit one entry of the log
@@ -32,8 +34,12 @@ class CameraSetup(Struct):
     moved_at_s: float = 0.0  # when the camera last began to report the state `moved`
 
 
+def build_time_key(time_s: float) -> str:
+    return f"{ACTION_PREFIX}{time_s:018.6f}"
+
+
 def build_action_key(action: OperatorAction, index: int = 0) -> str:
-    return f"{_ACTION_PREFIX}{action.time_s:018.6f}-{action.action_id}-{index:06d}"
+    return f"{build_time_key(action.time_s)}-{action.action_id}-{index:06d}"
 
 
 def build_action_put(operator: str, name: str, reason: str, changes: dict[str, Any], now_s: float) -> dict[str, bytes]:
@@ -46,7 +52,7 @@ def build_action_put(operator: str, name: str, reason: str, changes: dict[str, A
 async def list_actions(store: Store) -> list[OperatorAction]:
     """Return the log in time order, with the entries of one request merged."""
     actions: dict[tuple[float, str, str], OperatorAction] = {}
-    for key, entry in (await store.scan_prefix(_ACTION_PREFIX)).items():
+    for key, entry in (await store.scan_prefix(ACTION_PREFIX)).items():
         action = decode_record(key, entry.value, OperatorAction)
         actions.setdefault((action.time_s, action.operator, action.action), action).changes.update(action.changes)
     return list(actions.values())
@@ -100,7 +106,7 @@ async def change_cameras(
                 puts[key] = encode_record(CameraSetup(layout, times_s, changed_at_s, moved_at_s=setup.moved_at_s))
             elif device_id in request.layouts and not is_stale:
                 puts[key] = encode_record(setup)  # the new revision invalidates earlier requests that are in transit
-        for name, changes in (("set_lines_and_zones", layout_changes), ("acknowledge_alerts", alert_changes)):
+        for name, changes in ((LAYOUT_ACTION, layout_changes), ("acknowledge_alerts", alert_changes)):
             if changes:
                 puts |= build_action_put(operator, name, request.reason, changes, now_s)
         revisions = {key: revision for key, (_, revision) in zip(keys, records, strict=True)}
@@ -134,7 +140,7 @@ def _build_change_put() -> dict[str, bytes]:
 
 def _split_large_action(key: str, content: bytes) -> dict[str, bytes]:
     """Release 0.2 logged a request of any size as one entry. Return parts that fit the store, which readers merge."""
-    if len(content) <= MAX_VALUE_BYTES or not key.startswith(_ACTION_PREFIX):
+    if len(content) <= MAX_VALUE_BYTES or not key.startswith(ACTION_PREFIX):
         return {key: content}
     action, size = decode_record(key, content, OperatorAction), _TRANSACTION_CAMERA_COUNT
     changes = list(action.changes.items())
@@ -153,8 +159,13 @@ async def restore_entries(
     copies = dict(part for key, content in copies.items() for part in _split_large_action(key, content).items())
     lost: dict[str, CameraSetup] = {}
     for key, content in copies.items():
-        if (entry := entries.get(key)) is None or entry.value != content:
-            setup = decode_record(key, content, CameraSetup) if key.startswith(CAMERA_PREFIX) else CameraSetup()
+        if not key.startswith(CAMERA_PREFIX):
+            if key not in entries:
+                with contextlib.suppress(DpsplitError):  # a damaged copy of a log entry would stop the store's backups
+                    verify_checksum(key, content)
+                    lost[key] = CameraSetup()
+        elif (entry := entries.get(key)) is None or entry.value != content:
+            setup = decode_record(key, content, CameraSetup)
             if entry is None or setup.changed_at_s > decode_record(key, entry.value, CameraSetup).changed_at_s:
                 lost[key] = setup
     keys = sorted(lost)

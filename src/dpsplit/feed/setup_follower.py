@@ -11,6 +11,8 @@ import time
 from typing import NoReturn
 
 from dpsplit.common.errors import DpsplitError, UnavailableError
+from dpsplit.common.tasks import run_concurrently
+from dpsplit.feed.action_copies import ActionCopies
 from dpsplit.feed.camera_setups import CAMERA_PREFIX, CHANGE_PREFIX, CameraSetup, record_move, restore_entries
 from dpsplit.feed.state_thread import StateThread
 from dpsplit.protocol.codec import encode_message
@@ -29,6 +31,7 @@ class SetupFollower:
         self._store, self._thread, self._service_name = store, thread, service_name
         self._lock = asyncio.Lock()
         self._change_entries: dict[str, Entry] | None = None  # None until the first read
+        self._change_count = 0
         self._contents: dict[str, bytes] = {}  # by key
         self._setups: dict[str, CameraSetup] = {}  # by device
         self._unsaved_setups: dict[str, CameraSetup] = {}
@@ -39,7 +42,11 @@ class SetupFollower:
         self._copy_time_s: float | None = None  # the feed's time of the saved layouts, once they are loaded
         self.is_first_read_done = asyncio.Event()  # also if it has failed
 
-    async def run_forever(self) -> NoReturn:
+    async def run_forever(self) -> None:
+        copies = ActionCopies(self._store, self._thread, self._service_name)
+        await run_concurrently(self._follow_setups(), copies.run_forever(lambda: self._change_count))
+
+    async def _follow_setups(self) -> NoReturn:
         while True:
             try:
                 await self.read_setups()
@@ -64,6 +71,7 @@ class SetupFollower:
             start_s = time.monotonic()
             if (change_entries := await self._store.scan_prefix(CHANGE_PREFIX)) != self._change_entries:
                 await self._apply_contents(await self._read_contents())
+                self._change_count += 1
             self._change_entries, self.is_current, self._read_at_s = change_entries, True, start_s
             self.read_count += 1
             return self._setups
@@ -104,7 +112,7 @@ class SetupFollower:
 
     async def _read_contents(self) -> dict[str, bytes]:
         state, copies, prefix = self._thread.state, self._contents, CAMERA_PREFIX
-        if self._change_entries is None:  # an upgraded database also has the log of its changes
+        if self._change_entries is None:  # the database also has the log of the changes
             query, prefix = "SELECT key, value FROM store_entries", "feed/"
             copies = await self._thread.run_function(lambda: dict(state.connection.execute(query)))
         while True:

@@ -1,0 +1,63 @@
+"""Keeps a copy of the log entries of changed lines and zones, and writes back those that a restore has lost."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from typing import NoReturn
+
+from dpsplit.common.errors import DpsplitError
+from dpsplit.feed.camera_setups import ACTION_PREFIX, LAYOUT_ACTION, build_time_key, restore_entries
+from dpsplit.feed.state_thread import StateThread
+from dpsplit.protocol.account_messages import OperatorAction
+from dpsplit.store.interface import Store
+from dpsplit.store.records import decode_record
+
+_POLL_INTERVAL_S = 1.0
+# An entry's key has the time at which its request began, on any service. The next start copies an entry that is later.
+_MAX_COMMIT_DELAY_S = 300
+
+
+class ActionCopies:
+    def __init__(self, store: Store, thread: StateThread, service_name: str) -> None:
+        self._store, self._thread, self._service_name = store, thread, service_name
+        self._after_key = ""
+        self._last_saved_key = ""
+
+    async def run_forever(self, get_change_count: Callable[[], int]) -> NoReturn:
+        """`get_change_count` rises after each change of the store's setups, which a restore is too."""
+        copied_count = 0
+        while True:
+            await asyncio.sleep(_POLL_INTERVAL_S)
+            if (change_count := get_change_count()) != copied_count:
+                with contextlib.suppress(DpsplitError):  # the store or this disk has failed, which others report
+                    await self._restore_lost_actions()
+                    await self._save_new_actions()
+                    copied_count = change_count
+
+    async def _restore_lost_actions(self) -> None:
+        """At the service's start, the first read of the setups does this."""
+        if self._last_saved_key and not await self._store.get_entry(self._last_saved_key):
+            state, query = self._thread.state, "SELECT key, value FROM store_entries WHERE key GLOB ? || '*'"
+            copies = await self._thread.run_function(lambda: dict(state.connection.execute(query, [ACTION_PREFIX])))
+            entries = await self._store.scan_prefix(ACTION_PREFIX)
+            await restore_entries(self._store, copies, entries, self._service_name, state.get_time_s())
+
+    async def _save_new_actions(self) -> None:
+        started_at_s, is_last = self._thread.state.get_time_s(), False
+        while not is_last:
+            entries, is_last = await self._store.read_page(ACTION_PREFIX, self._after_key)
+            if rows := [(key, entry.value) for key, entry in entries.items() if _is_layout_action(key, entry.value)]:
+                await self._save_rows(rows)
+            self._after_key = next(reversed(entries), self._after_key)
+        self._after_key = build_time_key(max(0, started_at_s - _MAX_COMMIT_DELAY_S))
+
+    async def _save_rows(self, rows: list[tuple[str, bytes]]) -> None:
+        state, statement = self._thread.state, "INSERT OR IGNORE INTO store_entries VALUES (?, ?)"
+        await self._thread.run_transaction(lambda _: state.connection.executemany(statement, rows).close())
+        self._last_saved_key = rows[-1][0]
+
+
+def _is_layout_action(key: str, content: bytes) -> bool:
+    with contextlib.suppress(DpsplitError):  # a damaged entry must not return with a restore
+        return decode_record(key, content, OperatorAction).action == LAYOUT_ACTION
+    return False
