@@ -149,3 +149,20 @@ def test_a_few_strict_devices_raise_no_other_devices_noise(strict_count, invited
 def test_close_waits_for_the_last_resend_after_a_failover(interval_s):
     resend_spread_s, failover_s = min(interval_s / 10, _MAX_SPREAD_S), 3
     assert compute_grace_period(interval_s) > resend_spread_s + failover_s
+
+
+@pytest.mark.parametrize("low_budget_count", [1, 4, 40])
+def test_nearly_exhausted_devices_raise_no_other_devices_noise(low_budget_count):
+    budgets = dict.fromkeys(list_device_ids(213), int(0.3 * COST_PER_RHO))
+    budgets |= {f"low-{index}": int(0.0005 * COST_PER_RHO) * (index + 1) for index in range(low_budget_count)}
+    plans = run_plans(budgets, RoundSettings(planned_round_count=4), 4)
+    assert [plan.noise_multiplier for plan in plans] == pytest.approx([(2 * 0.3 / 4) ** -0.5] * 4, rel=1e-3)
+    assert {len(plan.invited_ids) for plan in plans} == {213}
+
+
+@pytest.mark.parametrize(("low_budget_count", "invited_count", "rho"), [(12, 238, 0.1), (13, 250, 0.06)])
+def test_devices_that_can_pay_half_the_charge_lower_it_only_beyond_the_margin(low_budget_count, invited_count, rho):
+    budgets = dict.fromkeys(list_device_ids(250), int(0.4 * COST_PER_RHO))
+    budgets |= dict.fromkeys(list_device_ids(low_budget_count), int(0.06 * COST_PER_RHO))
+    [plan] = run_plans(budgets, RoundSettings(planned_round_count=4), 1)
+    assert (len(plan.invited_ids), plan.noise_multiplier) == (invited_count, pytest.approx((2 * rho) ** -0.5))

@@ -13,7 +13,8 @@ MAX_NOISE_MULTIPLIER = 64.0
 MIN_UPDATE_COST = compute_update_cost(noise_multiplier=MAX_NOISE_MULTIPLIER)
 _SAFE_INVITED_COUNT = 3 * MIN_CONTRIBUTOR_COUNT // 2  # commits at 33% dropout
 _RETRY_FRACTION = 0.25  # of the invitations beyond MIN_CONTRIBUTOR_COUNT, for devices that missed their last round
-_OMITTED_FRACTION = 0.25  # of the margin for dropout, before stricter profiles lower the charge of all devices
+_OMITTED_FRACTION = 0.25  # of the margin for dropout, before devices that cannot pay lower the charge of all
+_MIN_BUDGET_FRACTION = 0.5  # of the charge; a device with less budget does not lower the charge
 _FIRST_HORIZON_UPLOAD_COUNT = 128
 _MIN_DURATION_FRACTION = 0.4
 _SUFFICIENT_DURATION_S = 60
@@ -69,6 +70,13 @@ def estimate_remaining_uploads(settings: RoundSettings, finished_round_count: in
     return _FIRST_HORIZON_UPLOAD_COUNT + finished_round_count * invited_fraction
 
 
+def compute_target_cost(ranked_budgets: list[int], settings: RoundSettings, finished_round_count: int) -> int:
+    """Return the charge that spreads the median invited budget evenly. `ranked_budgets` is in descending order."""
+    invited_count = min(len(ranked_budgets), settings.max_invited_count)
+    upload_count = estimate_remaining_uploads(settings, finished_round_count, invited_count / len(ranked_budgets))
+    return max(int(ranked_budgets[invited_count // 2] / upload_count), MIN_UPDATE_COST)
+
+
 def convert_cost_to_noise_multiplier(cost: int) -> float:
     """Return the smallest noise multiplier, to within 1e-9, whose charge is at most `cost`."""
     return math.sqrt(COST_PER_RHO / (2 * cost)) * (1 + 1e-9)
@@ -110,15 +118,19 @@ def plan_round(
         return None
     present_ids = [device_id for device_id in ranked_ids if device_id not in absences]
     payer_ids = present_ids if len(present_ids) >= MIN_CONTRIBUTOR_COUNT else ranked_ids
+    max_cost = min(
+        compute_target_cost([budgets[name] for name in payer_ids], settings, finished_round_count),
+        budgets[payer_ids[MIN_CONTRIBUTOR_COUNT - 1]],
+        max_update_cost,
+    )
+    payer_ids = [name for name in payer_ids if budgets[name] >= _MIN_BUDGET_FRACTION * max_cost]
     payer_costs = sorted((max_costs[device_id] for device_id in payer_ids), reverse=True)
     safe_count = min(len(payer_ids), settings.max_invited_count, _SAFE_INVITED_COUNT)
     min_count = safe_count - int(_OMITTED_FRACTION * (safe_count - MIN_CONTRIBUTOR_COUNT))
-    affordable_cost = min(payer_costs[min_count - 1], budgets[payer_ids[safe_count - 1]], max_update_cost)
+    affordable_cost = min(payer_costs[min_count - 1], max_update_cost)
     payer_ids = [name for name in payer_ids if update_limits.get(name, affordable_cost) >= affordable_cost]
-    invited_count = min(len(payer_ids), settings.max_invited_count)
-    upload_count = estimate_remaining_uploads(settings, finished_round_count, invited_count / len(payer_ids))
-    target_cost = int(budgets[payer_ids[invited_count // 2]] / upload_count)
-    cost = min(max(target_cost, MIN_UPDATE_COST), affordable_cost)
+    target_cost = compute_target_cost([budgets[name] for name in payer_ids], settings, finished_round_count)
+    cost = min(target_cost, affordable_cost)
     invited_ids = select_candidates(
         [device_id for device_id in ranked_ids if max_costs[device_id] >= cost],
         absences,
