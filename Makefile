@@ -10,7 +10,7 @@ EXTRAS_runtime :=
 EXTRAS_test := [train,dev]
 EXTRAS_all := [train,dev,benchmark]
 
-.PHONY: install demo test test-slow lint examples test-package
+.PHONY: install demo test test-slow test-exclusive lint examples test-package
 
 install: .venv/installed-all
 
@@ -22,7 +22,11 @@ test: .venv/installed-test
 
 test-slow: .venv/installed-test
 	$(BIN)/pytest --numprocesses $(TEST_WORKER_COUNT) --dist worksteal -m "slow and not cluster"
-	$(BIN)/pytest --numprocesses $(CLUSTER_WORKER_COUNT) --dist worksteal -m cluster
+	$(BIN)/pytest --numprocesses $(CLUSTER_WORKER_COUNT) --dist worksteal -m "cluster and not exclusive"
+
+# Needs 16 idle cores.
+test-exclusive: .venv/installed-test
+	$(BIN)/pytest -m exclusive tests/simulation
 
 lint: .venv/installed-test
 	$(BIN)/ruff check .

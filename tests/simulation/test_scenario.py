@@ -12,7 +12,6 @@ from dpsplit.simulation.fleet import Fleet
 from dpsplit.simulation.placement import Placement, build_cluster_table
 from dpsplit.simulation.random_schedule import add_random_faults
 from dpsplit.simulation.scenario import SIMULATED_ROLES, TRIGGER_EVENTS, Action, Scenario, load_scenario
-from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "scenarios"
 MINIMAL_TABLE = {"seed": 1, "duration_s": 60, "fleet": {"device_count": 100}}
@@ -170,10 +169,3 @@ def test_placement_list_assigns_several_servers_to_a_repeated_host():
 def test_invalid_placement_names_the_option(options, expected_text):
     with pytest.raises(InvalidInputError, match=expected_text):
         build_cluster_table(Scenario.model_validate(MINIMAL_TABLE), Placement.parse_options(*options, None))
-
-
-@pytest.mark.xfail(reason="bug 607: most devices under random faults run no detector", raises=OpenBugError)
-def test_random_faults_meet_full_devices():
-    scenario = load_scenario(EXAMPLE_DIRECTORY / "replicated.toml")
-    with expect_open_bug():
-        assert scenario.fleet.precomputed_fraction == 0

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import time
+import tomllib
 from pathlib import Path
 
 import numpy as np
@@ -24,6 +25,7 @@ from dpsplit.simulation.history_frames import RecordKind, read_records
 from dpsplit.simulation.recorder_network import compute_body_digest
 from dpsplit.simulation.scenario import TRIGGER_EVENTS
 from tests.support.command import COMMAND, is_running
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "scenarios"
 SMALL_TABLE = {"seed": 1, "duration_s": 600, "fleet": {"device_count": 4, "fps": 1}}
@@ -148,6 +150,37 @@ def test_promises_hold_under_a_random_fault_schedule(tmp_path, seed):
     assert report["faults_injected"] >= 5
     assert report["frames"]["offloaded"] > 0
     assert_districts_recover(report)
+
+
+@pytest.mark.cluster
+@pytest.mark.exclusive
+def test_promises_hold_under_random_faults_with_only_full_devices(tmp_path):
+    table = tomllib.loads((EXAMPLE_DIRECTORY / "replicated.toml").read_text())
+    table["fleet"]["precomputed_fraction"] = 0
+    with start_simulation(write_scenario(tmp_path, table), tmp_path / "output", "--random-faults", 0) as process:
+        report = read_report(process)
+    assert report["precomputed_device_count"] == 0
+    assert report["faults_injected"] >= 5
+    assert report["versions"] and report["evidence_counts"]["M7"]
+    assert_districts_recover(report)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="bug 607: a simulated device has no link process", raises=OpenBugError)
+def test_full_device_has_a_link_process(tmp_path):
+    fault = {"at_s": 0, "action": "pause", "role": "edge", "index": 0}
+    with start_simulation(write_scenario(tmp_path, SMALL_TABLE | {"faults": [fault]}), tmp_path / "output") as process:
+        wait_for_line(process, "fault begins")
+        child_counts = []
+        for descendant in psutil.Process(process.pid).children(recursive=True):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if descendant.name().startswith("camera-"):
+                    child_counts.append(len(descendant.children()))
+        process.send_signal(signal.SIGINT)
+        process.communicate()
+    assert child_counts
+    with expect_open_bug():
+        assert any(child_counts)
 
 
 @pytest.mark.cluster
