@@ -144,6 +144,15 @@ def test_change_of_the_packet_identifier_loses_no_frame(tmp_path, pids, b_frame_
     ) == 150 * len(pids)
 
 
+def test_gap_of_three_seconds_with_true_timestamps_keeps_the_connection(tmp_path):
+    options = ("-vf", "select='not(between(t,3,5.9))'", "-vsync", "passthrough")
+    stop = threading.Event()
+    stop.wait = mock.Mock(side_effect=AssertionError("the reader reconnects"))
+    with RtspServer(write_test_pattern(tmp_path / "street.mp4", duration_s=9, options=options)) as server:
+        times_s = [frame.source_time_s for frame in read_frames(parse_source(server.url), 15, stop)]
+    assert np.diff(times_s).max() == pytest.approx(3, abs=0.1)
+
+
 def test_password_that_is_refused_during_a_run_is_tried_at_growing_intervals(tmp_path):
     stop = mock.Mock(is_set=lambda: stop.wait.call_count == 5)
     with RtspServer(write_test_pattern(tmp_path / "street.mp4")) as server:

@@ -411,7 +411,8 @@ def _read_connection(
                     )
             # The next run could not recognise this recording.
             is_withheld = is_repeated or (bool(duration_s) and history.has_write_failed)
-            if (frame_index := schedule.admit_frame(time_s := frame.time, time.monotonic())) is not None:
+            time_s, held_s = frame.time, read_at_s - dict(data_times_s).get(frame.pts, read_at_s)
+            if (frame_index := schedule.admit_frame(time_s, time.monotonic(), held_s=held_s)) is not None:
                 image, letterbox = _convert_frame(stream, frame, reformatter, orientation)
                 yield SourceFrame(
                     frame_index,
@@ -423,7 +424,7 @@ def _read_connection(
                     schedule.fps,
                     min(read_at_s, schedule.arrived_at_s),
                     schedule.clock.sustained_ratio,
-                    read_at_s - dict(data_times_s).get(frame.pts, read_at_s),
+                    held_s,
                 )
     if stop.is_set():
         return

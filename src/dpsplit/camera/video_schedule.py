@@ -234,8 +234,11 @@ class LiveSchedule:
         """Count time in which the decoder waited for data. A delay that grows in that time is not the decoder's."""
         self._idle_s += duration_s
 
-    def admit_frame(self, time_s: float | None, now_s: float) -> int | None:
-        """Return the index of a frame decoded at `now_s`, or None to skip it. UnavailableError ends the connection."""
+    def admit_frame(self, time_s: float | None, now_s: float, *, held_s: float = 0) -> int | None:
+        """Return the index of a frame decoded at `now_s`, or None to skip it. UnavailableError ends the connection.
+
+        The frame has waited `held_s` for later ones, as it does across a gap in the source. That time is no backlog.
+        """
         if time_s is None or time_s <= self._latest_time_s:
             if time_s is not None and time_s < self._latest_time_s - _MAX_REORDERING_S:
                 raise UnavailableError("the source's timestamps were reset")
@@ -244,12 +247,12 @@ class LiveSchedule:
             return None
         is_first_frame = self._latest_time_s == -math.inf
         intervals_s = time_s - self._latest_time_s, now_s - self._advanced_at_s
-        is_late = not is_first_frame and self.clock.measure_lag_s(*intervals_s, idle_s=self._idle_s) > _MAX_BACKLOG_S
+        lag_s = 0 if is_first_frame else self.clock.measure_lag_s(*intervals_s, idle_s=self._idle_s)
         self._latest_time_s, self._advanced_at_s = time_s, now_s
         self._min_delay_s, self._idle_s = min(self._min_delay_s + self._idle_s, now_s - time_s), 0.0
         if is_first_frame or now_s < self._ready_at_s:
             return None
-        if is_late:
+        if lag_s - held_s > _MAX_BACKLOG_S:
             raise BacklogError(f"the source's frames arrive more than {_MAX_BACKLOG_S:g} s late")
         self._follow_rate(time_s)
         if self._index_offset is None:
