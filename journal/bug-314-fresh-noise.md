@@ -10,7 +10,7 @@ A frame is recognised by exact digests, which the device's key protects, and whi
 
 ## Fix
 
-`detect` now recognises a repeated segment by its keyframes, if motion follows them. `serve device FILE` plays a file as a camera, so it still releases a loop. The other cases stay open.
+`detect` now recognises a repeated segment by its keyframes, if motion follows them. `serve device FILE` plays a file as a camera, so it still releases a loop. A clip of keyframes only, such as Motion JPEG, is recognised inside another file too: each frame is stored if it differs from its neighbour. A first version required motion, and missed a slowly moving clip. That costs one entry per frame, so about ten hours of such files at 15 frames/s displace the whole history. `test_clip_of_keyframes_only_is_recognised_in_a_joined_file` was its expected failure. A constant picture, and a repetition within one file, are still released again. The other cases stay open.
 
 | Case | Attempt | Result |
 | --- | --- | --- |

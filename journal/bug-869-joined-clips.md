@@ -8,6 +8,6 @@
 
 The history of RTSP frames was rejected for this: it would withhold the frames that a second run of the same file may release, because the first one only decoded them.
 
-**Cost.** A file of up to 4 MiB, plus one run's keyframes. A clip that was decoded without being released is withheld from a joined file too. Keyframes without motion, and files of keyframes only, are not recognised; those cases are part of [bug 314](bug-314-fresh-noise.md).
+**Cost.** A file of up to 4 MiB, plus one run's keyframes. A clip that was decoded without being released is withheld from a joined file too. Keyframes without motion are not recognised, which is part of [bug 314](bug-314-fresh-noise.md).
 
-**Test.** `test_clip_that_another_file_holds_is_repeated_unless_it_is_still` and `test_keyframes_outlast_a_torn_write_and_are_limited`. The first fails if a file's reader gets no stored keyframes; the second tests only their store. The expected failure is `test_clip_of_keyframes_only_is_recognised_in_a_joined_file`.
+**Test.** `test_clip_that_another_file_holds_is_repeated_unless_it_is_still` and `test_keyframes_outlast_a_torn_write_and_are_limited`. The first fails if a file's reader gets no stored keyframes; the second tests only their store.

@@ -314,7 +314,6 @@ def test_service_that_starts_again_still_plays_a_loop(tmp_path):
         assert not any(frame.is_repeated for frame in read_frames(source, None, threading.Event()))
 
 
-@pytest.mark.xfail(reason="bug 314: a joined clip is recognised only by motion after a keyframe", raises=OpenBugError)
 def test_clip_of_keyframes_only_is_recognised_in_a_joined_file(tmp_path):
     first, second = (
         write_test_pattern(tmp_path / f"{name}.ts", options=("-g", 1, "-vf", name)) for name in ("null", "hflip")
@@ -323,8 +322,7 @@ def test_clip_of_keyframes_only_is_recognised_in_a_joined_file(tmp_path):
     for path in (second, first):
         source = VideoSource("file", str(path), identity=identify_file(path), history_path=tmp_path / "history")
         frames = list(read_frames(source, None, threading.Event()))
-    with expect_open_bug():
-        assert [frame.is_repeated for frame in frames] == [False] * 30 + [True] * 30
+    assert [frame.is_repeated for frame in frames] == [False] * 30 + [True] * 30
 
 
 def test_keyframes_outlast_a_torn_write_and_are_limited(tmp_path, monkeypatch):

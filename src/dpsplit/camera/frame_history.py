@@ -232,7 +232,12 @@ class SegmentHistory:
 
     def record_frame(self, rows: NDArray[np.uint8], picture_digest: bytes, *, is_keyframe: bool) -> bool:
         """Return whether an earlier segment has this frame."""
-        self._position, owners = 0 if is_keyframe else self._position + 1, self._owners
+        owners, previous = self._owners, self._interval
+        follows_keyframe = is_keyframe and self._position == 0  # as every frame of Motion JPEG does
+        if owners and previous and follows_keyframe and previous.keyframe_digest != picture_digest:
+            owners.record_keyframe(previous.keyframe_digest, self._frame_index - 1)
+            owners.record_keyframe(picture_digest, self._frame_index)
+        self._position = 0 if is_keyframe else self._position + 1
         if is_keyframe:
             self._interval, self._segment_digest = _KeyframeInterval(rows, picture_digest), picture_digest
             self._repeated_count = self._frame_counts.get(picture_digest, 0)
