@@ -341,3 +341,10 @@ def test_backlog_of_the_decoder_does_not_move_a_change_of_the_period(backlog_s):
     assert np.isclose(intervals_s, 1 / 5).sum() > 30 and intervals_s[-30:] == pytest.approx(1 / 15)
     assert intervals_s.min() > 1 / 15 - 1e-9 and intervals_s.max() < 2 / 5
     assert list_tick_times_s(source_times_s, backlog_s) == pytest.approx(expected_times_s, abs=1e-6, rel=0)
+
+
+@pytest.mark.parametrize("fps", [2, 5, 10])
+def test_slow_source_on_a_busy_board_does_not_stay_one_period_late(camera, fps):
+    arrivals_s = np.maximum.accumulate(np.arange(400) / fps + np.random.default_rng(0).exponential(0.02, 400))
+    assert run_source(camera, arrivals_s, fps=fps)[100:].mean() > 0.9
+    assert len(camera.list_answers()) > 0.94 * 400

@@ -17,6 +17,10 @@ PHASE_SHIFTS_S = (0.006, -0.006, 0.014, -0.014, 0.032, -0.032, 0.072, -0.072, 0.
 _REPEAT_COUNT = 3
 # From the end of a frame's detection to its tick. A frame with less than the minimum waits for the next tick.
 _TARGET_SLACK_S, _MIN_SLACK_S = 0.012, -0.005
+# From this period on, a frame that misses its tick is late, and so are all later ones until a skip. If more than
+# `_MAX_AVOIDABLE_MISS_COUNT` of the last `_JITTER_FRAME_COUNT` frames would, the target is one of these slacks.
+_MIN_LONG_PERIOD_S, _LONG_SLACKS_S = 0.095, (0.026, 0.04, 0.054)
+_MAX_AVOIDABLE_MISS_COUNT, _JITTER_FRAME_COUNT = 2, 100
 # The Cauchy loss keeps a few late frames from moving the ticks. The least gain is that of an error of 6 ms.
 _LOSS_SCALE_S, _MIN_GAIN = 0.02, 0.085
 # A window outlasts the previous request and the ticks that the link has issued before it.
@@ -29,6 +33,8 @@ class PhaseSelector:
     def __init__(self) -> None:
         self._frames: list[tuple[float, float]] = []  # when each was ready, and its wait behind its predecessor
         self._source_time_s = -math.inf
+        self._delays_s: list[float] = []  # of the window's frames, behind their timestamps
+        self._jitters_s: collections.deque[float] = collections.deque(maxlen=_JITTER_FRAME_COUNT)
         self._statuses: list[int] = []
 
     def observe_frame(
@@ -45,17 +51,30 @@ class PhaseSelector:
                 (tick_s + shift_s - time_s - wait_s - _MIN_SLACK_S) % period_s + wait_s + _MIN_SLACK_S
                 for time_s, wait_s in frames
             )
-            return statistics.fmean(math.log1p(((each - _TARGET_SLACK_S) / _LOSS_SCALE_S) ** 2) for each in slacks_s)
+            return statistics.fmean(math.log1p(((each - target_slack_s) / _LOSS_SCALE_S) ** 2) for each in slacks_s)
 
         frames, interval_s = self._frames, (source_time_s - self._source_time_s) * clock_factor
         self._source_time_s = source_time_s
         frames.append((ready_at_s, max(0, frames[-1][1] + period_s - interval_s) % period_s if frames else 0))
+        self._delays_s.append(ready_at_s - source_time_s * clock_factor)
         if len(frames) < max(_MIN_WINDOW_FRAME_COUNT, _MIN_WINDOW_S / period_s):
             return
-        self._frames, self._statuses = [], []
+        median_delay_s = statistics.median(self._delays_s)
+        self._jitters_s.extend(delay_s - median_delay_s for delay_s in self._delays_s)
+        self._frames, self._delays_s, self._statuses = [], [], []
+        target_slack_s = self._choose_slack_s() if period_s > _MIN_LONG_PERIOD_S else _TARGET_SLACK_S
         shift_s = min((each for each in PHASE_SHIFTS_S if abs(each) <= period_s / 2), key=compute_loss, default=0)
         if compute_loss(shift_s) < compute_loss(0) - _MIN_GAIN:
             self._statuses = [PHASE_SHIFTS_S.index(shift_s)] * _REPEAT_COUNT
+
+    def _choose_slack_s(self) -> float:
+        """Return the shortest slack that few recent frames would have missed, of those that the longest one admits."""
+        jitters_s = [jitter_s for jitter_s in self._jitters_s if jitter_s <= _LONG_SLACKS_S[-1] - _MIN_SLACK_S]
+        return next(
+            slack_s
+            for slack_s in (_TARGET_SLACK_S, *_LONG_SLACKS_S)
+            if sum(jitter_s > slack_s - _MIN_SLACK_S for jitter_s in jitters_s) <= _MAX_AVOIDABLE_MISS_COUNT
+        )
 
     def take_status(self, sequence: int) -> int | None:
         """Return the status index that the release with this `sequence` carries as a request, if any."""
