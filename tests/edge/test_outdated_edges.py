@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from dpsplit.common.errors import DpsplitError
+from dpsplit.configuration.rounds import ApprovalSettings
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.device.models import HeldModel, ModelUpdater
 from dpsplit.edge.balancing import Balancer
@@ -70,6 +71,20 @@ async def test_edge_is_unhealthy_while_a_camera_holds_a_later_approval(tmp_path)
         updater.observe_version(3)
         await wait_until(lambda: updater.is_current)
         task.cancel()
+
+
+@pytest.mark.parametrize("settings", [None, ApprovalSettings(public_key="11" * 32)], ids=["no key", "another key"])
+async def test_edge_is_unhealthy_if_it_cannot_verify_the_serving_approval(tmp_path, settings):
+    async with EdgeCluster(tmp_path).run_servers() as cluster:
+        await cluster.stop_server("edge-0")
+        await cluster.start_server(Role.EDGE, "edge-0", cluster.configuration.model_copy(update={"approval": settings}))
+        await cluster.wait_for_edge_status(lambda status: status.latest_version == 1 and not status.problems)
+        await serve_model(cluster.deployment, build_trained_model().content)
+        await cluster.wait_for_edge_status(lambda status: status.latest_version == 2)
+        status_code, text = await cluster.get_health_response(cluster.configuration.edges[0])
+        assert status_code == 503
+        assert "the approval of version 2 is not signed by this edge's approval.public_key" in text
+        await cluster.open_session(await cluster.enroll_device())
 
 
 async def test_devices_of_an_outdated_edge_learn_of_a_version_although_other_edges_are_full(tmp_path, monkeypatch):

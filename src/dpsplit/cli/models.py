@@ -392,5 +392,5 @@ def create_key(
     print(table.strip())
     print_note(
         f"the key is in {key_directory}; keep it off the servers. {instruction} the dpsplit.toml "
-        "of every camera and coordinator, and restart them"
+        "of every camera, edge and coordinator, and restart them"
     )

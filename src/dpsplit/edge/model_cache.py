@@ -41,6 +41,7 @@ class ModelCache:
         self._serving: OfferedModel | None = None
         self._parent: OfferedModel | None = None
         self._parent_version = self._registry_version = self._held_serial = 0
+        self._unverified_version = 0  # the last version with an approval, unless the configured key has signed that
         self._transfers = ModelTransfers()
         self.dependency = Dependency(Role.COORDINATOR, "the serving model")
         self._is_outdated = asyncio.Event()
@@ -76,7 +77,15 @@ class ModelCache:
         return self._transfers.get_part(digest, request)
 
     def describe_approval_problem(self) -> str:
-        """A restore can bring back an approval below that of the cameras, which refuse it."""
+        """A restore can bring back an approval below that of the cameras, which refuse it.
+
+        An edge with another key cannot notice that, and refuses the versions of its peers.
+        """
+        if self._unverified_version:
+            return (
+                f"the approval of version {self._unverified_version} is not signed by this edge's approval.public_key; "
+                "restart the edge with the approver's [approval] table, or run `dpsplit models approve` if it has that"
+            )
         if (
             self._held_serial
             and self._serving
@@ -175,6 +184,8 @@ class ModelCache:
             await self._on_model(offer.number, offer.model)
             self._transfers.add_model(offer.model)
             self._serving, self._held_serial = offer, 0  # A camera that still refuses it asks again.
+            if offer.approval:
+                self._unverified_version = 0 if self._verify_serial(offer.approval) else offer.number
             if is_new:
                 await self._writer.save_model(StoredModel(offer.version, offer.model.content, offer.approval))
 
