@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+import time
 from unittest import mock
 
 import pytest
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 from dpsplit.accountant import ledger
 from dpsplit.accountant.server import run_accountant
 from dpsplit.administration.account_restoration import AccountSnapshot, LostPeriod, restore_accounts
+from dpsplit.administration.fenced_writer import FencedWriter
 from dpsplit.administration.model_changes import log_model_change
 from dpsplit.administration.operator_client import Enrollment, open_operator_client
 from dpsplit.administration.restore import reconcile_store
@@ -37,6 +39,8 @@ from dpsplit.protocol.budget_messages import (
     OpenIncarnationRequest,
 )
 from dpsplit.protocol.identity import Role
+from dpsplit.store.backend import TARGET_BATCH_BYTES
+from dpsplit.store.interface import MAX_VALUE_BYTES
 from dpsplit.store.server import run_store
 from dpsplit.transport.runtime import Runtime
 from tests.support.accountant import SMALL_PLAN, DeviceRun, LinkedRun, enroll_devices, open_operator
@@ -398,3 +402,38 @@ async def test_device_does_not_carry_the_estimate_of_one_restore_into_the_next(d
         spends.append(account.feature_spend)
     assert spends[1] < spends[0] / 100
     assert account.confirmed_spends == (1400, 0)
+
+
+async def test_stop_time_before_a_confirmed_change_is_refused(deployment, backup_path):
+    now_s = time.time()
+    async with serve_store(deployment), open_operator(deployment, get_wall_time_s=lambda: now_s + 3600) as operator:
+        await operator.revoke_devices(["b"])
+    with pytest.raises(InvalidInputError, match="--stopped-at must not precede"):
+        await replace_store(deployment, backup_path, delay_s=7200, stopped_at_s=now_s + 1800)
+    result = await replace_store(deployment, backup_path, delay_s=7200, stopped_at_s=now_s + 3600)
+    assert 3600 < result.charged_duration_s < 7200
+
+
+async def test_account_that_was_replaced_and_then_revoked_keeps_its_last_key(deployment, backup_path):
+    async with serve_store(deployment), open_operator(deployment) as operator:
+        await operator.enroll_devices({"a": Enrollment(b"2" * 32, SMALL_PLAN)}, replace_keys=True)
+        await operator.revoke_devices(["a"])
+    await replace_store(deployment, backup_path)
+    async with serve_store(deployment):
+        account = await read_account(deployment)
+    assert (account.key_digest, account.is_revoked) == (b"2" * 32, True)
+
+
+async def test_large_values_are_sent_in_batches_of_bounded_size():
+    async def commit_transaction(transaction):
+        pending_sizes.append(sum(map(len, transaction.puts.values())))
+        await asyncio.sleep(0)
+        assert sum(pending_sizes) <= 2 * TARGET_BATCH_BYTES
+        pending_sizes.pop()
+        written_values.update(transaction.puts)
+        return 1
+
+    pending_sizes, written_values = [], {}
+    values = {f"models/blobs/{index}": bytes(MAX_VALUE_BYTES * (index % 3) // 2) for index in range(100)}
+    await FencedWriter(mock.Mock(commit_transaction=commit_transaction), {}).write_values(values)
+    assert written_values == values

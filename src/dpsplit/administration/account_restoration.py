@@ -179,7 +179,8 @@ def _merge_accounts(earlier: Account, later: Account, revoked_device_keys: Conta
     """The operator may have read `later` before the backup's snapshot, so each counter takes the larger value."""
     earlier = replace(earlier, planned_frame_count=ledger.rescale_frame_count(earlier, later.usage))
     counters = {name: max(getattr(earlier, name), getattr(later, name)) for name in _COUNTER_NAMES}
-    key_digest = earlier.key_digest if later.key_digest in revoked_device_keys else later.key_digest
+    is_key_outdated = later.key_digest in revoked_device_keys and earlier.key_digest not in revoked_device_keys
+    key_digest = earlier.key_digest if is_key_outdated else later.key_digest
     frozen_ledgers = filter(None, (later.frozen, earlier.frozen))
     return replace(
         later,

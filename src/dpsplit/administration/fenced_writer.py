@@ -2,10 +2,11 @@
 
 import asyncio
 import functools
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 from dpsplit.common.errors import ConflictError
+from dpsplit.store.backend import TARGET_BATCH_BYTES
 from dpsplit.store.interface import ABSENT_REVISION, COMPLETE_KEY, ROLLBACK_KEY, Store, Transaction
 from dpsplit.transport.rpc_client import retry_unavailable
 
@@ -27,14 +28,13 @@ class FencedWriter:
 
     async def write_values(self, values: Mapping[str, bytes | None]) -> None:
         """Write the keys in no particular order, and delete those whose value is None."""
-        keys, transactions = [key for key in values if key not in _CONTROL_KEYS], []
-        for start in range(0, len(keys), _TRANSACTION_KEY_COUNT):
-            group = keys[start : start + _TRANSACTION_KEY_COUNT]
-            puts = {key: value for key in group if (value := values[key]) is not None}
-            transactions.append(Transaction(self.fence, puts, [key for key in group if key not in puts]))
         # One batch at a time, because the store's client fails a transaction that waits too long in its queue.
-        for start in range(0, len(transactions), _BATCH_TRANSACTION_COUNT):
-            batch = transactions[start : start + _BATCH_TRANSACTION_COUNT]
+        for keys in _split_batches(values):
+            batch = []
+            for start in range(0, len(keys), _TRANSACTION_KEY_COUNT):
+                group = keys[start : start + _TRANSACTION_KEY_COUNT]
+                puts = {key: value for key in group if (value := values[key]) is not None}
+                batch.append(Transaction(self.fence, puts, [key for key in group if key not in puts]))
             await retry_unavailable(functools.partial(self._commit_batch, batch))
 
     async def commit_last_write(self, puts: Mapping[str, bytes], *, unique_key: str) -> None:
@@ -49,6 +49,19 @@ class FencedWriter:
     async def _commit_batch(self, transactions: Sequence[Transaction]) -> None:
         if None in await asyncio.gather(*map(self.store.commit_transaction, transactions)):
             raise ConflictError(_FENCED_MESSAGE)
+
+
+def _split_batches(values: Mapping[str, bytes | None]) -> Iterator[list[str]]:
+    keys, size_bytes = list[str](), 0
+    for key, value in values.items():
+        if key not in _CONTROL_KEYS:
+            keys.append(key)
+            size_bytes += len(value or b"")
+        if size_bytes >= TARGET_BATCH_BYTES or len(keys) == _BATCH_TRANSACTION_COUNT * _TRANSACTION_KEY_COUNT:
+            yield keys
+            keys, size_bytes = [], 0
+    if keys:
+        yield keys
 
 
 async def start_fenced_writer(store: Store) -> FencedWriter:

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -106,6 +107,9 @@ def plan_restore(runtime: Runtime, path: Path, options: RestoreOptions) -> Resto
 
     possible_changes = [change for item in log_paths for change in read_lost_changes(item, lost_keys, is_recent)]
     changes, unconfirmed_actions = select_changes(possible_changes, committed_keys, values, actions.values())
+    _check_stop_time(
+        options, [change for change in changes if not lost_keys.isdisjoint(change.puts)], runtime.get_wall_time_s()
+    )
     statement = decode_statement(values)
     unlogged_operators = find_unlogged_operators(
         runtime.configuration,
@@ -151,6 +155,18 @@ def _check_options(runtime: Runtime, path: Path, header: BackupHeader, options: 
     if not fleet_fps <= options.max_fps < math.inf:
         raise InvalidInputError(f"--max-fps must be at least fleet.fps = {fleet_fps:g}, got {options.max_fps:g}")
     check_reason(options.reason)
+
+
+def _check_stop_time(options: RestoreOptions, confirmed_changes: Sequence[Change], now_s: float) -> None:
+    """Only a store in service changes an account. A time after `now_s` is of a wrong clock, and shows nothing."""
+    for change in reversed(confirmed_changes):
+        is_later = (options.stopped_at_s or now_s) + CLOCK_MARGIN_S < change.time_s <= now_s
+        if is_later and any(key.startswith(records.ACCOUNT_PREFIX) for key in change.puts):
+            time_text = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(change.time_s))
+            raise InvalidInputError(
+                f"--stopped-at must not precede {time_text}, when the store still confirmed an operator's change of an "
+                "account; check the time and its zone, or omit the option"
+            )
 
 
 def _list_gaps(
