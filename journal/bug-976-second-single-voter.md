@@ -8,10 +8,10 @@
 
 **Cause.** An only voter always has a quorum, and a joining member took the first one with a quorum.
 
-**Fix.** An only voter stops, and rejoins as a learner, if another member serves in a cluster that shares no member with its own. No member joins an only voter while a member of such a cluster runs; the usual restart then compares the disks.
+**Fix.** A member's status has the epoch of the latest restart that inspected it. An only voter is superseded if another member has a later epoch, or has served in a cluster that shares no member with its own. It then stops, and nobody joins it. It rejoins as a learner, or the usual restart compares the disks.
 
-**Cost.** While it waits, an only voter polls the other two.
+The first version had only the second condition, which needs a member that still runs. With both current members restarted, they joined the replaced voter again. The second condition remains for a restore, which resets the epochs, and for members of release 0.3, which report none.
 
-**Not covered.** If every member of the current cluster has stopped, and one starts with the replaced host's address before the replaced voter has stopped, nothing that runs contradicts that voter. This was not reproduced.
+**Cost.** While it waits, an only voter polls the other two. The status has one more optional field.
 
-**Test.** Both cases of `test_only_voter_that_the_others_have_replaced_rejoins` in `tests/store/test_etcd_recovery.py` fail without the fix.
+**Test.** `test_only_voter_that_the_others_have_replaced_rejoins` in `tests/store/test_etcd_recovery.py`. Its first two cases fail without the fix, and the third with the first version.

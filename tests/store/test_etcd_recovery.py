@@ -415,8 +415,8 @@ async def test_large_store_restarts_from_slow_disks(members):
     assert members[0].is_ready()
 
 
-@pytest.mark.parametrize("is_quorum_lost", [False, True])
-async def test_only_voter_that_the_others_have_replaced_rejoins(deployment, members, store, tmp_path, is_quorum_lost):
+@pytest.mark.parametrize("restart_count", [0, 1, 2])
+async def test_only_voter_that_the_others_have_replaced_rejoins(deployment, members, store, tmp_path, restart_count):
     """A member is paused as the only voter, and resumes after the others have restarted with a spare host."""
     await start_members(members)
     await write_values(store, {"accounts/0": b"old"})
@@ -441,13 +441,13 @@ async def test_only_voter_that_the_others_have_replaced_rejoins(deployment, memb
         await start_members([spare, *others])
         await write_values(store, {"accounts/0": b"current"})
         event_count = len(others[0].get_events())
-        if is_quorum_lost:
-            await kill_members([spare, others[0]])
-            others[0]._configuration = deployment.configuration
-            others[0].start()
+        await kill_members([spare, *others[:restart_count]] if restart_count else [])
+        for member in others[:restart_count]:
+            member._configuration = deployment.configuration
+            member.start()
         paused.send_signal(signal.SIGCONT)
         await wait_until(paused.is_ready, timeout_s=180)
         assert await read_value(store, "accounts/0") == b"current"
-        assert is_quorum_lost or "member_stopped" not in others[0].get_events()[event_count:]
+        assert restart_count or "member_stopped" not in others[0].get_events()[event_count:]
     finally:
         await spare.kill()

@@ -81,6 +81,7 @@ class LocalMember:
         self.recovery_state = "the member is starting"
         self.run_id = secrets.randbits(63)
         self.etcd_version: Version = ()
+        self._epoch = directory.read_state().epoch
 
     async def check_etcd_version(self) -> None:
         """Raise unless the installed etcd may open this member's data. An upgrade can replace it at any time."""
@@ -101,7 +102,11 @@ class LocalMember:
         process, run_id = self._process, self.run_id
         if process is None:
             return MemberStatus(
-                run_id, learner_id=self.learner_id, etcd_version=self.etcd_version, peer_url=self.peer_url
+                run_id,
+                learner_id=self.learner_id,
+                etcd_version=self.etcd_version,
+                peer_url=self.peer_url,
+                epoch=self._epoch,
             )
         has_quorum = is_leader = is_closed = False
         members: tuple[Member, ...] = ()
@@ -125,6 +130,7 @@ class LocalMember:
             sync_duration_s=self.sync_duration_s,
             round_trip_s=self.round_trip_s,
             is_closed=is_closed,
+            epoch=self._epoch,
         )
 
     async def reap_exited_process(self) -> bool:
@@ -152,6 +158,7 @@ class LocalMember:
         async with self._lock_stopped_member(request.run_id):
             await self.check_etcd_version()
             state = replace(self._directory.read_state(), epoch=request.epoch)
+            self._epoch = request.epoch
             is_writable = await self._try_write_state(state)
             has_ample_space = is_writable and self._directory.has_space_for_copy(self._directory.path)
             try:

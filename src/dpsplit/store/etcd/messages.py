@@ -62,6 +62,7 @@ class MemberStatus(Struct, frozen=True):
     sync_duration_s: float | None = None  # the median of its disk's recent `fsync` calls
     round_trip_s: float = 0  # the least of its recent calls to the other members
     is_closed: bool = False  # by evidence of a rollback
+    epoch: int = 0  # of the latest restart that has inspected this member; 0 if unknown
 
 
 class StopRequest(Struct, frozen=True):

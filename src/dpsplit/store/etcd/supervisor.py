@@ -174,10 +174,8 @@ class _Supervisor:
         return ""
 
     async def _stop_superseded_voter(self, own_status: MemberStatus) -> None:
-        """Stop this only voter if the others serve without it. They have restarted with another host in its place."""
-        for status in (await collect_statuses(self._runtime, self._others)).values():
-            if status.has_quorum and status.is_voter and _are_clusters_distinct(own_status, status):
-                await self._member.stop_run(own_status.run_id)
+        if _is_superseded(own_status, (await collect_statuses(self._runtime, self._others)).values()):
+            await self._member.stop_run(own_status.run_id)
 
     async def _advance_recovery(self, own_status: MemberStatus) -> None:
         statuses = await collect_statuses(self._runtime, self._others)
@@ -327,11 +325,17 @@ def _are_clusters_distinct(first: MemberStatus, second: MemberStatus) -> bool:
     return bool(first_ids and second_ids) and first_ids.isdisjoint(second_ids)
 
 
+def _is_superseded(status: MemberStatus, statuses: Collection[MemberStatus]) -> bool:
+    """Return whether `status` is of an only voter that has missed a restart, in which another host took its place."""
+    return not status.is_voter and any(
+        other.epoch > status.epoch > 0 or (other.is_voter and _are_clusters_distinct(status, other))
+        for other in statuses
+    )
+
+
 def _choose_voter(own_status: MemberStatus, statuses: Mapping[StoreEndpoint, MemberStatus]) -> StoreEndpoint | None:
-    """Return a member to join. An only voter is outdated if a member of another cluster has served and still runs."""
-    serving = [status for status in (own_status, *statuses.values()) if status.is_voter]
     for endpoint, status in statuses.items():
-        if status.has_quorum and (status.is_voter or not any(_are_clusters_distinct(status, item) for item in serving)):
+        if status.has_quorum and not _is_superseded(status, [own_status, *statuses.values()]):
             return endpoint
     return None
 
