@@ -4,15 +4,18 @@ import contextlib
 from types import SimpleNamespace
 
 import msgspec
+import numpy as np
 import pytest
 
+from dpsplit.detector.frames import Letterbox
 from dpsplit.edge.reporting import edge_feed
 from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.feed_messages import REPORT_INTERVAL_S
+from dpsplit.tracking.head import Head
 from tests.edge.test_feed_time import START_S, Edge
 from tests.feed.test_state import CLASS_NAMES
-from tests.support.feed import FIXED_CAMERA, LAYOUT, WALK, ScriptedWorker
+from tests.support.feed import COST, FIXED_CAMERA, LAYOUT, SPEC, WALK, ScriptedWorker, build_boxes, build_payload
 from tests.support.reports import build_crossing
 
 
@@ -53,3 +56,16 @@ async def test_a_crossing_is_reported_within_2_s_of_its_release(tmp_path, monkey
     delays_s = [delay_s for items in report_delays_s for delay_s in items]
     assert len(delays_s) == 50 and max(delays_s) <= 2
     assert len(report_delays_s) <= max_report_count
+
+
+@pytest.mark.parametrize("fast_frame_count", [0, 60])
+def test_tracks_of_a_camera_far_below_its_stated_frame_rate_lag_by_at_most_a_second(fast_frame_count):
+    head, timestamp_ms, tracked_timestamps_ms = Head(1), 0, []
+    head.reset_session(0, fps=15, letterbox=Letterbox(256, 192))
+    for sequence in range(fast_frame_count + 60):
+        timestamp_ms += 67 if sequence < fast_frame_count else 250
+        payloads = np.frombuffer(build_payload(build_boxes([]), sequence), np.uint8)[None]
+        frames = head.process_releases([0], [sequence], [timestamp_ms], [COST], payloads, spec=SPEC).tracked.frames
+        assert frames["sequence"].tolist() == list(range(len(tracked_timestamps_ms), sequence))[: len(frames)]
+        tracked_timestamps_ms += frames["timestamp_ms"].tolist()
+    assert timestamp_ms - tracked_timestamps_ms[-1] == 1000

@@ -107,7 +107,8 @@ class Head:
             _build_settings_record(spec.head, spec.priority_class_index),
         )
         replies = np.zeros((len(session_ids), MAX_REPLY_SIZE_BYTES), np.uint8)
-        sizes, (output, counts) = np.empty(len(session_ids), np.int64), _allocate_output(len(session_ids))
+        sizes = np.empty(len(session_ids), np.int64)
+        output, counts = _allocate_output(kernel.MAX_OUTPUT_FRAME_COUNT * len(session_ids))
         kernel.process_batch(self._arrays, batch, self._scratch, grid, self._settings, replies, sizes, output, counts)
         return HeadOutput(replies, sizes, TrackedFrames(output.frames[: counts[0]], output.tracks[: counts[1]]))
 

@@ -16,6 +16,8 @@ from dpsplit.tracking.scene_states import COVERED
 from dpsplit.tracking.vector import Vector, load_vector, prefetch_rows, store_vector
 
 MIN_REPLY_SCORE, MIN_TRACK_SCORE = 0.05, 0.03
+MAX_OUTPUT_FRAME_COUNT = 2  # per release, so that the lag can shrink
+_MAX_LAG_S = 0.9  # after which the next release completes a frame
 _MAX_GAP_S = 3.0  # a longer gap, or a step back in time, ends every track
 _MIN_INTERVAL_S = 0.005
 _TIMESTAMP_MASK = 2**32 - 1
@@ -267,6 +269,14 @@ def _output_frame(
     session.output_count += 1
 
 
+@compile_inline
+def _is_frame_due(session: Record) -> bool:
+    """The history's length suits the stated frame rate, so a camera that sends far fewer releases uses a part of it."""
+    lag_frame_count = session.frame_count - session.output_count - 1
+    is_late = lag_frame_count * session.mean_interval_s > _MAX_LAG_S and session.mean_interval_s * session.fps > 1.5
+    return bool(lag_frame_count + 1 >= session.history_length or is_late)
+
+
 @compile_cached
 def process_batch(
     arrays: SessionArrays,
@@ -284,8 +294,9 @@ def process_batch(
         if row + 1 < len(batch.session_ids):
             _prefetch_session(_select_session(arrays, batch.session_ids[row + 1]))
         reply_sizes[row] = _process_release(camera, batch, row, reply_rows[row], scratch, grid, settings)
-        if camera.sessions[0].frame_count - camera.sessions[0].output_count >= camera.sessions[0].history_length:
-            _output_frame(camera, batch.session_ids[row], output, counts, settings)
+        for _ in range(MAX_OUTPUT_FRAME_COUNT):
+            if _is_frame_due(camera.sessions[0]):
+                _output_frame(camera, batch.session_ids[row], output, counts, settings)
 
 
 @compile_cached
