@@ -34,6 +34,7 @@ from dpsplit.protocol.count_messages import (
     GrantRange,
     HourPage,
     NumberedReport,
+    NumberRange,
     ReadReportsRequest,
     ReportKey,
 )
@@ -71,6 +72,9 @@ class _ReadProgress:
     answered_at_s: float = field(default_factory=time.monotonic)  # of an edge; at first, when it became known
     error: str = ""  # of an edge's latest failed poll
     remaining_count: int = 0  # an edge's unread reports
+    # An edge's counts before this minute are stored, as far as it held them at this monotonic time.
+    first_unread_minute: int = 0
+    first_unread_at_s: float = -math.inf
     is_queried: asyncio.Event = field(default_factory=asyncio.Event)  # a query waits for a poll that has yet to begin
 
 
@@ -188,6 +192,50 @@ class CatchUp:
         if peers and not any(server.is_reachable for server in (*edges, *peers)):
             raise UnavailableError("the feed service reaches no edge and no other service, so its counts may be old")
 
+    async def wait_for_minutes(self, start_minute: int, end_minute: int, *, is_immediate: bool) -> bool:
+        """Return True during a backlog that lies after these minutes, once no reachable peer has more of them.
+
+        With `is_immediate`, a query waits only for the start.
+        """
+        start_s, edges = time.monotonic(), self._edges.values()
+
+        def is_before_backlog() -> bool:
+            minutes = [edge.first_unread_minute for edge in edges if edge.remaining_count]
+            return bool(minutes) and end_minute <= min(minutes)
+
+        def are_stored() -> bool:
+            return all(
+                self._are_settled([edge], start_s)
+                or (edge.first_unread_at_s >= start_s and end_minute <= edge.first_unread_minute)
+                for edge in edges
+            )
+
+        if (self._has_started and (is_immediate or not self._peers)) or not is_before_backlog():
+            return False
+        for edge in edges:
+            edge.is_queried.set()
+        await wait_with_timeout(self._wait_until(lambda: are_stored() or not is_before_backlog()), _MAX_EDGE_WAIT_S)
+        if not (self._has_server_list and are_stored() and is_before_backlog()):
+            return False
+        hours = start_minute // 60, (end_minute - 1) // 60
+        peers = filter(self._is_peer, self._runtime.fleet.get_endpoints(Role.FEED))
+        return all(await asyncio.gather(*(self._has_peer_hours(peer, hours) for peer in peers)))
+
+    async def _has_peer_hours(self, peer: Endpoint, hours: NumberRange) -> bool:
+        """The last copied hours may have yet to be copied again, which their coverage does not show."""
+        try:
+            response = await self._call_peer(peer, READ_COVERAGE, CoverageRequest(hours=hours))
+        except DpsplitError:
+            return True
+
+        def has_hours() -> bool:
+            connection, min_hour = self._thread.state.connection, max(hours[0], self._thread.state.get_min_hour())
+            items = [item for item in response.items if min_hour <= item.hour <= hours[1]]
+            is_copied = any(min_hour <= hour <= hours[1] for hour in count_copies.list_last_copied_hours(connection))
+            return not (is_copied or count_copies.find_lacking_coverage(connection, items))
+
+        return await self._thread.run_function(has_hours)
+
     async def _wait_for_copies(self, time_s: float) -> bool:
         """The poll of a hung peer fails within the first wait. A peer that was unreachable may return in the second."""
 
@@ -249,6 +297,9 @@ class CatchUp:
                 if response.reports:
                     position, tail = (response.reports[-1].run_id, response.reports[-1].number), response.tail
                     numbers |= {report.run_id: report.number for report in response.reports}
+                progress.first_unread_minute, progress.first_unread_at_s = response.first_unread_minute, start_s
+                if progress.remaining_count:
+                    self._signal_progress()
             if not progress.remaining_count:
                 progress.settled_at_s = start_s
                 if progress.is_reachable:

@@ -10,7 +10,7 @@ from dpsplit.feed.count_tables import RecordReader
 from dpsplit.feed.count_writer import CountWriter
 from dpsplit.feed.incidents import IncidentLog
 from dpsplit.protocol.codec import decode_message
-from dpsplit.protocol.count_messages import CameraHour, Coverage, HourPage, HourRequest, ShapeNames
+from dpsplit.protocol.count_messages import CameraHour, Coverage, HourPage, HourRequest, NumberRange, ShapeNames
 
 _PAGE_LAYOUT_COUNT = 500
 _TARGET_PAGE_BYTES = 2**22
@@ -25,13 +25,19 @@ _SELECT_STORED_LAYOUTS = " UNION ".join(
 )
 
 
-def read_coverage(connection: sqlite3.Connection, after_change_number: int) -> tuple[int, list[Coverage]]:
-    """Return the latest change's number, and the coverage that has changed since `after_change_number`."""
+def read_coverage(
+    connection: sqlite3.Connection, after_change_number: int, hours: NumberRange | None = None
+) -> tuple[int, list[Coverage]]:
+    """Return the latest change's number, and the coverage that has changed since `after_change_number`.
+
+    With `hours`, return all of their coverage instead.
+    """
     query = """
         SELECT max(change_number), json_group_array(json_array(hour, edge, run_id, max(stored_count, copied_count)))
-        FROM coverage WHERE change_number > ?
+        FROM coverage WHERE
     """
-    change_number, text = connection.execute(query, [after_change_number]).fetchone()
+    query += "hour BETWEEN ? AND ?" if hours else "change_number > ?"
+    change_number, text = connection.execute(query, hours or [after_change_number]).fetchone()
     return change_number or after_change_number, [Coverage(*row) for row in json.loads(text)]
 
 

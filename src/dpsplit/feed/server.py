@@ -269,7 +269,7 @@ class _FeedService:
         change_number = request.change_number if request.instance_id == self._instance_id else 0
         has_backlog = self._catch_up.has_backlog()
         # A peer takes a refusal for an outage, and then answers without this service's counts. So it waits for no slot.
-        coverage = await self._run_query(count_copies.read_coverage, change_number)
+        coverage = await self._run_query(count_copies.read_coverage, change_number, request.hours)
         return CoverageResponse(self._instance_id, *coverage, has_backlog, *self._catch_up.get_publisher_state())
 
     def _read_relayed_reports(
@@ -295,8 +295,12 @@ class _FeedService:
     async def _query_counts(self, caller: Identity, request: messages.CountsRequest) -> messages.CountsResponse:
         await self._require_devices([request.device_id] if request.device_id else [])
         is_immediate = request.first_device_id or request.is_merged
-        await (self._catch_up.wait_for_start() if is_immediate else self._catch_up.wait_until_current())
-        may_be_outdated = self._catch_up.may_lack_counts()
+        minutes = request.boundaries[0], request.boundaries[-1]
+        if await self._catch_up.wait_for_minutes(*minutes, is_immediate=bool(is_immediate)):
+            may_be_outdated = True  # so that the client also asks a peer that this service does not reach
+        else:
+            await (self._catch_up.wait_for_start() if is_immediate else self._catch_up.wait_until_current())
+            may_be_outdated = self._catch_up.may_lack_counts()
         response = await self._read_database(count_queries.query_counts, request)
         response.may_be_outdated = may_be_outdated
         return response

@@ -248,6 +248,7 @@ class ReadReportsResponse(Struct):
     late_reports: list[NumberedReport] = []  # of the request's `gaps`
     last_numbers: dict[Count, Count] = {}  # by run that the edge still has
     peer_grants: list[GrantRange] = []  # of the other publishers
+    first_unread_minute: Count = 0  # no report of `remaining_count` has counts of an earlier minute
 
 
 class Coverage(Struct, array_like=True, gc=False):
@@ -264,6 +265,7 @@ class CoverageRequest(Struct, frozen=True):
 
     instance_id: Count = 0
     change_number: Count = 0
+    hours: NumberRange | None = None  # None selects all
 
 
 class CoverageResponse(Struct):

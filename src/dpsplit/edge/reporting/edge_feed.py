@@ -146,6 +146,7 @@ class EdgeFeed:
         response = await self._outbox.read_reports(request)
         await self._dates.wait_until_dated([*response.reports, *response.late_reports])
         await self._dates.shift_reports([*response.reports, *response.late_reports, *response.transferred_reports])
+        response.first_unread_minute = self._dates.shift_first_minute(response.first_unread_minute)
         return response
 
     def _date_reports(self, shift_s: float) -> None:

@@ -41,6 +41,11 @@ class ReportDates:
             elif not await wait_with_timeout(self._is_dated.wait(), _MAX_READ_DELAY_S):
                 raise UnavailableError("the edge has rebooted, and waits for a feed service's time to date its counts")
 
+    def shift_first_minute(self, minute: int) -> int:
+        """Return a lower bound for the reports that began with `minute` before their dates were corrected."""
+        min_shift_s = min([0, *(shift_s for _, shift_s in self.shifts.values())])
+        return 0 if self.undated_run_ids else max(0, minute + min_shift_s // 60)
+
     async def shift_reports(self, reports: list[NumberedReport]) -> None:
         for report in reports:
             last_number, shift_s = self.shifts.get(report.run_id, (0, 0))

@@ -14,6 +14,7 @@ from typing import Literal
 from dpsplit.common import sqlite_files
 from dpsplit.common.errors import UnavailableError
 from dpsplit.common.files import create_private_directory
+from dpsplit.edge.reporting import report_minutes
 from dpsplit.protocol.count_messages import (
     REPORT_RETENTION_S,
     NumberedReport,
@@ -112,6 +113,7 @@ class ReportLog:
                     self._delete_oldest_reports(uptime_s - REPORT_RETENTION_S)
                     rows = [(report.run_id, report.number, uptime_s, report.content) for report in reports]
                     self._connection.executemany("INSERT INTO reports VALUES (NULL, ?, ?, ?, ?)", rows)
+                    report_minutes.add_reports(self._connection, reports)
                     self._connection.executemany("REPLACE INTO layout_buckets VALUES (?, ?)", layout_buckets.items())
                     self._connection.execute("UPDATE state SET tail = ?", [tail])
                     self._write_owners(owners or {}, "REPLACE")
@@ -156,6 +158,11 @@ class ReportLog:
         reports = [report for report in reports if report.content]
         response = ReadReportsResponse(reports, remaining_count, b"" if remaining_count or not reports else self._tail)
         self._add_late_reports(request, response)
+        if remaining_count and not response.late_reports:
+            numbers = {**stored_numbers} | {report.run_id: report.number for report in reports}
+            response.first_unread_minute = report_minutes.read_first_minute(
+                self._connection, self._last_numbers, numbers
+            )
         return response
 
     def take_offers(self) -> list[NumberedReport]:

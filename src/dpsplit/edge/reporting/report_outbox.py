@@ -16,6 +16,7 @@ from msgspec import structs
 from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.edge.reporting.publication_rights import PublicationRights
 from dpsplit.edge.reporting.report_log import ReportLog
+from dpsplit.edge.reporting.report_minutes import find_first_minute
 from dpsplit.protocol.count_messages import (
     CountReport,
     NumberedReport,
@@ -100,6 +101,7 @@ class ReportOutbox:
         self._rights.record_poll(request)
         publisher_id = self._rights.select_publisher(request)
         keys = [] if self.problem else self._rights.list_transfers(request)
+        unwritten_reports = list(self._unwritten_reports)  # another service may have read them from memory
         response = None if self._is_hung() else await self._use_log(read_log, _DISK_TIMEOUT_S)
         last_numbers = {}
         if self._log:
@@ -113,6 +115,12 @@ class ReportOutbox:
                 response.late_reports = log_response.late_reports
                 response.remaining_count += log_response.remaining_count
             self._rights.record_offers(publisher_id, response.reports)
+        if self.problem or len(unwritten_reports) > _RECENT_REPORT_COUNT:
+            response.first_unread_minute = 0
+        elif response.first_unread_minute:
+            response.first_unread_minute = min(
+                [response.first_unread_minute, *map(find_first_minute, unwritten_reports)]
+            )
         for key in lost_keys:
             self._rights.end_transfer(request.publisher_id, key, is_queued=False)
         self._rights.mark_rights(request, [*response.reports, *response.late_reports])
