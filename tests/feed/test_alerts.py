@@ -172,7 +172,8 @@ async def test_an_acknowledgement_between_two_pages_hides_no_other_camera(monkey
 async def test_an_acknowledgement_outlasts_a_restart_of_the_service_while_the_store_is_down(room):
     def has_copy():
         with database.open_reader(room.directory / "data" / "feed" / "feed" / database.FILE_NAME) as reader:
-            return b"\xa5moved" in reader.execute("SELECT value FROM store_entries").fetchone()[0]
+            query = "SELECT value FROM store_entries WHERE key = 'feed/cameras/camera'"
+            return b"\xa5moved" in reader.execute(query).fetchone()[0]
 
     async with room.run_scripted_edge() as worker:
         report_move(worker)
