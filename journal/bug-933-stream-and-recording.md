@@ -6,6 +6,6 @@
 
 **Fix.** Each also reads the other's. A file's frames are looked up among the streams' frames, and a stream's keyframes among the files'. A live stream matches each keyframe once per run, or a camera that loops a file would never be released. No stored format changes.
 
-**Cost.** A file that shares a picture with an earlier stream, such as a black one, gets local results up to its next keyframe, as in [bug 872](bug-872-shared-black-frame.md). A stream's reader holds up to 8 MiB more. The limits of both histories apply: the last 524,288 frames of streams, and only those keyframes of files that motion follows.
+**Cost.** A file that shares two successive pictures with an earlier stream gets local results up to its next keyframe. At first one was enough, which was [bug 813](bug-813-black-picture-in-stream.md). A stream's reader holds up to 8 MiB more. The limits of both histories apply: the last 524,288 frames of streams, and only those keyframes of files that motion follows.
 
 **Test.** `test_stream_and_its_recording_are_recognised_in_each_other`, in both orders, fails without the fix. `test_live_stream_that_loops_a_file_loses_one_cycle` covers the loop.

@@ -422,3 +422,46 @@ def test_interval_whose_motion_begins_late_is_recognised_in_another_file(tmp_pat
 def test_late_motion_that_a_file_holds_twice_is_repeated_and_other_motion_in_the_same_view_is_not():
     verdicts = list_segment_verdicts([1, 1, 90, 120, 150, 1, 1, 70, 80, 99, 1, 1, 90, 120, 150])
     assert verdicts == [False] * 12 + [True] * 3
+
+
+def test_file_that_shares_one_picture_with_a_stream_loses_only_that_picture(tmp_path):
+    def list_repeated_in_file(get_picture):
+        history = FrameHistory(tmp_path / "history", is_read_only=True)
+        return list_repeated_numbers(history, range(10), is_recording=True, get_picture=get_picture)
+
+    with contextlib.closing(FrameHistory(tmp_path / "history")) as history:
+        list_repeated_numbers(history, range(50), get_picture=lambda number: b"%d" % max(number, 2))
+    assert list_repeated_in_file(lambda number: b"2" if number < 2 else b"other %d" % number) == [0, 1]
+    # After a second shared picture, other pixels may follow from a lost packet.
+    assert list_repeated_in_file(lambda number: b"%d" % (number + 2 if number < 2 else -number)) == list(range(10))
+
+
+@pytest.mark.parametrize("is_read_only", [False, True])
+def test_recording_that_begins_before_a_full_history_is_recognised(tmp_path, monkeypatch, is_read_only):
+    monkeypatch.setattr("dpsplit.camera.frame_history.MAX_FRAME_COUNT", 61)
+    with contextlib.closing(FrameHistory(tmp_path / "history")) as history:
+        list_repeated_numbers(history, range(100))
+    with contextlib.closing(FrameHistory(tmp_path / "history", is_read_only=is_read_only)) as history:
+        assert list_repeated_numbers(history, range(110), is_recording=True) == list(range(40, 100))
+
+
+def list_verdicts_of_intra_refresh_copy(tmp_path):
+    whole_path, part_path = tmp_path / "whole.mp4", tmp_path / "part.mp4"
+    options = ("-frames:v", 160, "-x264-params", "keyint=20:scenecut=0:bframes=0:intra-refresh=1")
+    run_ffmpeg("-f", "lavfi", "-i", "testsrc2=r=10", *options, whole_path)
+    run_ffmpeg("-ss", 5, "-i", whole_path, "-c", "copy", part_path)
+    for _ in range(2):
+        assert not any(frame.is_repeated for frame in read_file_frames(whole_path, history_path=tmp_path / "history"))
+    return [frame.is_repeated for frame in read_file_frames(part_path, history_path=tmp_path / "history")]
+
+
+def test_trimmed_copy_of_a_file_with_intra_refresh_is_recognised(tmp_path):
+    verdicts = list_verdicts_of_intra_refresh_copy(tmp_path)
+    assert len(verdicts) > 80 and all(verdicts[20:])
+
+
+@pytest.mark.xfail(reason="bug 816: a copy is recognised only from its first whole refresh on", raises=OpenBugError)
+def test_first_frames_of_a_trimmed_copy_with_intra_refresh_are_recognised(tmp_path):
+    verdicts = list_verdicts_of_intra_refresh_copy(tmp_path)
+    with expect_open_bug():
+        assert all(verdicts)

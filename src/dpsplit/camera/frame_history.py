@@ -35,7 +35,7 @@ class FrameHistory:
     def __init__(self, path: Path | None, *, is_read_only: bool = False) -> None:
         self._entries = np.zeros(MAX_FRAME_COUNT, "<u8")
         self._writes = SimpleQueue[tuple[int, int] | None]()
-        self.has_write_failed = False
+        self.has_write_failed, self._is_read_only = False, is_read_only
         self._writer: threading.Thread | None = None
         if path:
             with contextlib.suppress(OSError):
@@ -53,6 +53,10 @@ class FrameHistory:
         self._follows_match = True  # otherwise a still frame is not searched for
         self._picture_digest = b""
         self._sorted_entries = np.sort(self._entries[self._entries != 0])  # those of the earlier connections
+        # A recording's new frames displace the oldest entries, which it may reach next.
+        self._searched_entries = self._entries.copy() if is_recording else self._entries
+        self._start_index = self._next_index
+        self._matched_picture_digests: set[bytes] = set()  # up to two, since the latest new frame
         self._is_matched = np.zeros(MAX_FRAME_COUNT, np.bool_)
         self._following_count = 0  # of the earlier connection's frames after the latest match
 
@@ -64,12 +68,17 @@ class FrameHistory:
         digest = hashlib.sha256(picture_digest + b"%d" % self._still_frame_count).digest()
         entry = int.from_bytes(digest[:_ENTRY_SIZE_BYTES]) | 1
         if (self._follows_match or not is_still) and self._match_entry(np.uint64(entry)):
+            if self._is_read_only and len(self._matched_picture_digests) < 2:
+                self._matched_picture_digests.add(picture_digest)
+                if len(self._matched_picture_digests) < 2:  # an unrelated file can share one picture, such as black
+                    self._following_count = 0
             return True
         # After a lost packet, the earlier connection has decoded other pixels, up to the next keyframe.
         if self._following_count and not is_keyframe:
             self._following_count -= 1
             return True
         self._following_count, self._follows_match = 0, False
+        self._matched_picture_digests.clear()
         self._new_frame_count += 1
         index, self._next_index = self._next_index, (self._next_index + 1) % MAX_FRAME_COUNT
         self._entries[index], self._entries[self._next_index] = entry, 0
@@ -81,8 +90,11 @@ class FrameHistory:
         position = self._sorted_entries.searchsorted(entry)
         if position == len(self._sorted_entries) or self._sorted_entries[position] != entry:
             return False
-        indexes = np.flatnonzero(self._entries == entry)
-        ages = (self._next_index - 1 - indexes) % MAX_FRAME_COUNT - self._new_frame_count
+        indexes = np.flatnonzero(self._searched_entries == entry)
+        if self._is_recording:
+            ages = (self._start_index - 1 - indexes) % MAX_FRAME_COUNT
+        else:
+            ages = (self._next_index - 1 - indexes) % MAX_FRAME_COUNT - self._new_frame_count
         if not len(indexes := indexes[ages >= 0]):
             return False
         if self._is_matched[indexes].any():  # a constant or looping picture would match without end

@@ -132,6 +132,23 @@ class VideoProperties(NamedTuple):
     orientation: int = 0
 
 
+class _EntryPoints:
+    """The frames at which a copy can begin. With periodic intra refresh, only their packets are marked as keyframes."""
+
+    def __init__(self) -> None:
+        self._timestamps = collections.deque[int](maxlen=2)
+        self._follows_key_packet = False  # a container without an index marks every packet
+
+    def record_packet(self, packet: "av.Packet[Any]") -> "av.Packet[Any]":
+        if packet.is_keyframe and not self._follows_key_packet and packet.pts is not None:
+            self._timestamps.append(packet.pts)
+        self._follows_key_packet = packet.is_keyframe
+        return packet
+
+    def has_frame(self, frame: av.VideoFrame) -> bool:
+        return frame.key_frame or frame.pts in self._timestamps
+
+
 def parse_source(text: str) -> VideoSource:
     if match := re.match(r"([A-Za-z][A-Za-z0-9+.-]*)://(.*)", text.strip()):
         if (scheme := match[1].lower()) in ("rtsp", "rtsps"):
@@ -312,12 +329,15 @@ def _read_recorded_frames(
         segments = SegmentHistory(owners, may_loop=source.may_loop)
         stream_history, frame_index = FrameHistory(source.other_history_path, is_read_only=True), -1
         stream_history.start_connection(is_recording=True)
-        packets = map(_mark_hidden_packet, _demux_in_order(stream, late_packets))
+        entry_points = _EntryPoints()
+        packets = map(_mark_hidden_packet, map(entry_points.record_packet, _demux_in_order(stream, late_packets)))
         for frame in _decode_frames(source, stream, packets):
             if stop.is_set():
                 return
             time_s, digest = _get_recorded_time_s(frame), _compute_sparse_digest(frame)
-            is_repeated = segments.record_frame(_read_sparse_rows(frame), digest, is_keyframe=frame.key_frame)
+            is_repeated = segments.record_frame(
+                _read_sparse_rows(frame), digest, is_keyframe=entry_points.has_frame(frame)
+            )
             is_repeated |= stream_history.record_frame(digest, is_keyframe=frame.key_frame)
             if frame.pts == _HIDDEN_PTS:
                 continue
@@ -396,14 +416,18 @@ def _read_connection(
         schedule.start_connection(time.monotonic())
         history.start_connection(is_recording=bool(duration_s))
         orientation = source.orientation
-        for frame in _decode_frames(source, stream, read_packets()):
+        entry_points = _EntryPoints()
+        for frame in _decode_frames(source, stream, map(entry_points.record_packet, read_packets())):
             orientation = _choose_orientation(frame, orientation)
             if source.kind == "rtsp":
                 digest = _compute_sparse_digest(frame)
                 was_repeated, is_repeated = is_repeated, history.record_frame(digest, is_keyframe=frame.key_frame)
                 if files:
                     is_repeated |= files.match_frame(
-                        _read_sparse_rows(frame), digest, is_keyframe=frame.key_frame, is_recording=bool(duration_s)
+                        _read_sparse_rows(frame),
+                        digest,
+                        is_keyframe=entry_points.has_frame(frame),
+                        is_recording=bool(duration_s),
                     )
                 if is_repeated and not was_repeated:
                     _logger.warning(
