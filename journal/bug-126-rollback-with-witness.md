@@ -8,7 +8,7 @@
 
 **A wrong argument.** This was first closed as impossible, because every byte equals that of an ordinary restart. That holds for a snapshot of the machine, but not for a copy of a directory, which was the reported case.
 
-**Fix.** A SQLite store keeps a second witness in the user's state directory. Its name derives from the first one's path and from a random identifier in it. A reset, also by an earlier release, deletes that identifier, so no old witness closes a new store, and a copy at another path is a separate store. Witnesses of deleted deployments are removed at a store's start.
+**Fix.** A SQLite store keeps a second witness in the user's state directory. Its name derives from the first one's path and from a random identifier in it. A new store, and a reset by an earlier release, delete that identifier, so no old witness closes a new store, and a copy at another path is a separate store. Witnesses of deleted deployments are removed at a store's start, 30 days after their last write. Bug 823 has two gaps of the first version.
 
 Comparing inode numbers or creation times was rejected without a prototype: every move to a new disk would close the store, and cost a reconcile's charge.
 

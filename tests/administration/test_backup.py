@@ -47,7 +47,6 @@ from dpsplit.protocol.identity import Role
 from dpsplit.store.interface import LATEST_VERSION_KEY, Transaction
 from dpsplit.store.rollback import UPTIME_KEY
 from dpsplit.store.server import reset_store, run_store
-from dpsplit.transport.fleet_state import STATEMENT_FILE_NAME
 from dpsplit.transport.network import Network
 from dpsplit.transport.runtime import Runtime
 from tests.store.test_etcd_maintenance import write_configuration
@@ -506,8 +505,7 @@ async def test_restore_starts_no_store_behind_a_port_forward_that_is_down(deploy
             action = operator.build_action("publish_servers", "")
             await operator.change_statement(action, servers=list_configured_addresses(remote))
     else:
-        (runtime := deployment.build_runtime(Role.OPERATOR)).data_directory.joinpath(STATEMENT_FILE_NAME).unlink()
-        write_initial_addresses(remote, runtime.name)
+        write_initial_addresses(remote, deployment.build_runtime(Role.OPERATOR).name)
     write_configuration(deployment)
     shutil.rmtree(store_directory := configuration.data_directory / "store")
     for arguments in ("restore", backup_path), ("reconcile",):

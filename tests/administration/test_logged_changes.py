@@ -14,7 +14,7 @@ from dpsplit.administration.restore import reconcile_store
 from dpsplit.administration.restore_plan import RestoreOptions
 from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.pki.enrollment import log_certificates
+from dpsplit.pki.enrollment import build_default_plan, log_certificates
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Role, read_identity
 from dpsplit.store.interface import Transaction
@@ -189,3 +189,36 @@ async def test_restore_keeps_a_confirmed_statement_over_a_later_attempt_with_its
     await replace_store(deployment, backup_path)
     async with serve_store(deployment), open_operator(deployment) as operator:
         assert (await operator.read_statement()).signed == expected
+
+
+async def test_failed_replacement_does_not_undo_a_later_revocation(deployment, backup_path):
+    async with serve_store(deployment), open_operator(deployment) as operator:
+        await operator.revoke_devices(["a"])
+        await attempt_command(
+            operator, operator.enroll_devices({"a": Enrollment(b"2" * 32, SMALL_PLAN)}, replace_keys=True)
+        )
+        await operator.revoke_devices(["a"])
+        expected_digest = (await operator.read_accounts())["a"].key_digest
+    await replace_store(deployment, backup_path)
+    async with serve_store(deployment), open_operator(deployment) as operator:
+        account = (await operator.read_accounts())["a"]
+    assert (account.key_digest, account.is_revoked) == (expected_digest, True)
+
+
+@pytest.mark.parametrize(
+    ("first_profile", "first_offset_s", "second_profile"),
+    [("balanced", 40, "strict"), ("accurate", 40, "strict"), ("strict", 0, "accurate")],
+)
+async def test_restore_keeps_the_last_profile(deployment, backup_path, first_profile, first_offset_s, second_profile):
+    plan = build_default_plan(deployment.configuration)
+    plan = replace(plan, training_budget=2 * plan.training_budget)
+    async with serve_store(deployment):
+        for profile, offset_s in (first_profile, first_offset_s), (second_profile, 0):
+            clock = {"get_wall_time_s": lambda offset_s=offset_s: time.time() + offset_s}
+            async with open_operator(deployment, **clock) as operator:
+                action = operator.build_action("raise_budget", "")
+                operator.build_action = mock.Mock(return_value=replace(action, operator=f"operator-{offset_s}"))
+                await operator.raise_budgets({"a": replace(plan, usage=replace(plan.usage, profile=profile))})
+    await replace_store(deployment, backup_path)
+    async with serve_store(deployment), open_operator(deployment) as operator:
+        assert (await operator.read_accounts())["a"].usage.profile == second_profile

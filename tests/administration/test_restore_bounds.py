@@ -437,3 +437,15 @@ async def test_large_values_are_sent_in_batches_of_bounded_size():
     values = {f"models/blobs/{index}": bytes(MAX_VALUE_BYTES * (index % 3) // 2) for index in range(100)}
     await FencedWriter(mock.Mock(commit_transaction=commit_transaction), {}).write_values(values)
     assert written_values == values
+
+
+async def test_copy_of_the_data_directory_from_before_a_restore_is_detected(deployment, backup_path, tmp_path):
+    shutil.copytree(tmp_path / "data", tmp_path / "copy")
+    await replace_store(deployment, backup_path)
+    async with serve_account_roles(deployment):
+        await DeviceRun(deployment.build_runtime(Role.DEVICE, "a")).open_incarnation()
+    shutil.rmtree(tmp_path / "data")
+    (tmp_path / "copy").rename(tmp_path / "data")
+    async with serve_store(deployment):
+        with pytest.raises(ConflictError, match="rolled back"):
+            await read_account(deployment)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import shutil
 import time
 
@@ -164,8 +165,22 @@ def test_second_witness_applies_to_no_other_store(tmp_path, monkeypatch):
     shutil.copytree(tmp_path / "first", tmp_path / "second")
     assert record_and_read_positions(tmp_path / "second/data/store.witness") == [(1, 2), (0, 0)]
     shutil.rmtree(tmp_path / "second")
-    path.unlink()  # as a reset does
+    for witness_path in (tmp_path / "state/dpsplit/witnesses").iterdir():
+        os.utime(witness_path, (0, 0))
+    path.unlink()  # as a reset by release 0.3 does
     assert record_and_read_positions(path) == [(0, 0), (0, 0)]
     assert len(list((tmp_path / "state/dpsplit/witnesses").iterdir())) == 2
     monkeypatch.setenv("XDG_STATE_HOME", str(path))  # not a directory
     assert record_and_read_positions(path) == [(1, 2)]
+
+
+def test_second_witness_outlasts_a_short_absence_of_its_deployment(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    (path := tmp_path / "first/data/store.witness").parent.mkdir(parents=True)
+    with open_witnesses(path) as witnesses:
+        witnesses[1].record_position((1, 2))
+    (tmp_path / "first").rename(tmp_path / "second")
+    with open_witnesses(tmp_path / "second/data/store.witness"):
+        shutil.copytree(tmp_path / "second", tmp_path / "first")
+    with open_witnesses(path) as witnesses:
+        assert witnesses[1].position == (1, 2)

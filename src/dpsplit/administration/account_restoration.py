@@ -11,10 +11,11 @@ from dpsplit.accountant import ledger, records
 from dpsplit.accountant.frozen_ledger import charge_frozen_ledger, list_default_profiles
 from dpsplit.accountant.ledger import Account
 from dpsplit.administration.change_log import Change
-from dpsplit.administration.logged_changes import decode_actions
+from dpsplit.administration.logged_changes import CLOCK_MARGIN_S, decode_actions
 from dpsplit.administration.round_restoration import advance_number
 from dpsplit.configuration.privacy import MAX_FPS, PrivacySettings
 from dpsplit.privacy.profiles import PROFILE_EPSILONS, Profile, get_profile
+from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.budget_messages import MAX_GRANT_S
 from dpsplit.store.records import encode_record
 from dpsplit.store.statement_records import list_statements, select_highest_statement
@@ -83,13 +84,22 @@ def merge_changes(values: Mapping[str, bytes], changes: Iterable[Change]) -> dic
         if not any(key.startswith(records.LOG_PREFIXES) and key in values for key in change.puts)
     ]
     revoked_device_keys = set().union(*(signed.decode_device_keys() for signed in statements))
+    profile_actions = {  # by device: the latest change of its profile
+        device_id: action
+        for action in sorted(decode_actions(values).values(), key=lambda action: action.time_s)
+        for device_id, fields in action.changes.items()
+        if "profile" in fields
+    }
     for change in changes:
-        is_enrollment = any(action.action == "enroll" for action in decode_actions(change.puts).values())
+        actions = list(decode_actions(change.puts).values())
+        is_enrollment = any(action.action == "enroll" for action in actions)
         for key, value in change.puts.items():
             if key.startswith(records.ACCOUNT_PREFIX) and key in merged:
                 earlier, later = (records.decode_record(key, item, Account) for item in (merged[key], value))
                 if is_enrollment:  # by a store that lacked the account; only a raise increases a budget
                     later = replace(later, usage=None, **dict.fromkeys(ledger.PLAN_TOTAL_NAMES, 0))
+                elif actions and change.awaits_confirmation:  # release 0.3 did not log a change of the profile
+                    later = _merge_profile(earlier, later, actions[0], profile_actions)
                 value = encode_record(_merge_accounts(earlier, later, revoked_device_keys))
             if key.startswith(records.MODEL_ACTION_PREFIX) or not key.startswith("models/"):
                 merged[key] = value
@@ -173,6 +183,27 @@ def _restore_account(
         last_upload_digest=b"",
         has_unreported_runs=True,  # the settings of runs since the backup are lost
     )
+
+
+def _merge_profile(
+    earlier: Account, later: Account, action: OperatorAction, profile_actions: dict[str, OperatorAction]
+) -> Account:
+    """Return `later` with the profile that applies after `action`, and update `profile_actions`.
+
+    Of two changes in no certain order, the stricter stays. Any other action has only copied the profile, possibly
+    from a change that was never confirmed, so it never weakens one.
+    """
+    if not (earlier.usage and later.usage):
+        return later
+    previous = profile_actions.get(later.device_id)
+    margin_s = CLOCK_MARGIN_S if previous and previous.operator != action.operator else 0
+    is_later = previous is None or action.time_s >= previous.time_s + margin_s
+    is_change, profile = "profile" in action.changes.get(later.device_id, {}), earlier.usage.profile
+    if is_change and is_later:
+        profile, profile_actions[later.device_id] = later.usage.profile, action
+    elif is_change or is_later:
+        profile = min(profile, later.usage.profile, key=lambda name: PROFILE_EPSILONS.get(name, math.inf))
+    return replace(later, usage=replace(later.usage, profile=profile))
 
 
 def _merge_accounts(earlier: Account, later: Account, revoked_device_keys: Container[bytes]) -> Account:

@@ -7,6 +7,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from dpsplit.accountant import records
+from dpsplit.accountant.ledger import Account
 from dpsplit.administration.change_log import Change, read_changes
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.coordinator.registry import VERSION_PREFIX, VersionRecord
@@ -73,6 +74,11 @@ class _CommitEvidence:
         for action in stored_actions:
             for device_id in action.changes if action.action in _ACCOUNT_ACTIONS else ():
                 self._stored_actions[records.get_account_key(device_id)].append(action)
+        self._logged_writes: dict[str, list[tuple[OperatorAction, bytes]]] = defaultdict(list)
+        for change in committed_changes:
+            for action in decode_actions(change.puts).values():
+                for key in change.puts:
+                    self._logged_writes[key].append((action, change.puts[key]))
         self._logged_actions = {
             (action.action, records.get_account_key(device_id))
             for change in committed_changes
@@ -87,10 +93,17 @@ class _CommitEvidence:
 
     def has_write_failed(self, change: Change, action: OperatorAction, key: str) -> bool:
         """An account is enrolled and opened once. A store with a later write of it has every earlier log entry."""
-        stored_actions = self._stored_actions.get(key, ())
+        stored_actions = self._stored_actions.get(key, [])
         if action.action in ("enroll", "open_budget"):
             is_stored = any(item.action == action.action for item in stored_actions)
             return is_stored or (action.action, key) in self._logged_actions
+        if action.action == "replace_board" and key.startswith(records.ACCOUNT_PREFIX):
+            key_digest = records.decode_record(key, change.puts[key], Account).key_digest
+            stored_actions = stored_actions + [  # a later write would have kept the new key, or replaced it
+                item
+                for item, value in self._logged_writes.get(key, ())
+                if records.decode_record(key, value, Account).key_digest != key_digest
+            ]
         return any(
             item.time_s > change.time_s + (0 if item.operator == action.operator else CLOCK_MARGIN_S)
             for item in stored_actions

@@ -177,7 +177,9 @@ def _check_store_is_local(runtime: OperatorRuntime) -> None:
     from dpsplit.configuration.endpoints import LOOPBACK_HOST
     from dpsplit.protocol.identity import Role
 
-    for server in runtime.fleet.statement.servers or read_initial_addresses(runtime):
+    statement = runtime.fleet.statement  # the first one copies the operator's file, with any forwarded port
+    initial_servers = (server for server in read_initial_addresses(runtime) if server not in statement.retired_servers)
+    for server in *statement.servers, *initial_servers:
         if server.role is Role.STORE and server.host != LOOPBACK_HOST:
             raise DpsplitError(
                 f"no store listens on {LOOPBACK_HOST}, and the fleet has the member {server.name} on {server.host}, so "

@@ -6,6 +6,7 @@ import logging
 import os
 import secrets
 import struct
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Literal
@@ -21,6 +22,7 @@ _MAX_HEARTBEAT_DISTANCE_S = 30
 _WITNESS_FORMAT_VERSION = 1
 _WITNESS_STRUCT = struct.Struct("<QQQ")  # format version, restore version, revision
 _WITNESS_ID_BYTES, _MAX_TRAILER_BYTES = 16, 4096
+_MIN_ORPHAN_AGE_S = 30 * 86_400  # a deployment directory may be renamed or unmounted for a while
 
 _logger = logging.getLogger(__name__)
 
@@ -71,6 +73,10 @@ class Witness:
             except OSError as error:  # the commit is durable, so its caller must not see a failure
                 _logger.warning("cannot write %s: %s", self.path, error)
 
+    def clear_position(self) -> None:
+        os.pwrite(self._descriptor, bytes(_WITNESS_STRUCT.size), 0)
+        self.position = (0, 0)
+
     def initialize_trailer(self, default: bytes) -> bytes:
         """Return the bytes that follow the position, which release 0.3 ignores. Write `default` if there are none."""
         if not (trailer := os.pread(self._descriptor, _MAX_TRAILER_BYTES, _WITNESS_STRUCT.size)):
@@ -86,7 +92,7 @@ def open_witnesses(path: Path) -> Iterator[list[Witness]]:
     """Yield the witness at `path` and, if this user has a writable state directory, a second one there.
 
     The second outlasts a rollback of the whole deployment directory. Its name derives from `path` and from a random
-    identifier in the first, so it applies neither to a copy at another path nor to a store that was reset.
+    identifier in the first, so it applies neither to a copy at another path nor to another store at this one.
     """
     with contextlib.ExitStack() as stack:
         witnesses = [stack.enter_context(contextlib.closing(Witness(path)))]
@@ -103,12 +109,24 @@ def open_witnesses(path: Path) -> Iterator[list[Witness]]:
         yield witnesses
 
 
+def clear_witnesses(path: Path) -> None:
+    """Prepare for a restore. The identifier stays, so that the second witness exposes a copy from before it."""
+    if not path.exists():
+        return
+    try:
+        with open_witnesses(path) as witnesses:
+            for witness in witnesses:
+                witness.clear_position()
+    except OSError:
+        path.unlink(missing_ok=True)
+
+
 def _delete_orphaned_witnesses(directory: Path) -> None:
     """Delete those whose deployment directory is gone, such as a temporary one."""
     for path in directory.iterdir():
         with contextlib.suppress(OSError, ValueError):
             first_path = Path(os.fsdecode(path.read_bytes()[_WITNESS_STRUCT.size :]))
-            if not first_path.parent.parent.exists():
+            if not first_path.parent.parent.exists() and path.stat().st_mtime < time.time() - _MIN_ORPHAN_AGE_S:
                 path.unlink()
 
 
