@@ -184,3 +184,23 @@ def test_backlog_of_frames_of_one_size_ends_the_connection():
     times_s = list_reconnection_times_s([1 / 25 / 0.7] * 1500)
     with expect_open_bug():
         assert times_s
+
+
+@pytest.mark.xfail(reason="bug 815: large keyframes change the measured ratio of a slow clock", raises=OpenBugError)
+def test_slow_clock_stays_connected_if_its_keyframes_take_several_periods():
+    def count_reconnections(keyframe_transfer_s):
+        (schedule := LiveSchedule(15)).start_connection(0)
+        now_s = reconnection_count = 0
+        for index in range(1, 1800):
+            previous_s, now_s = now_s, max(now_s, index / 12.7) + (0.025 if index % 15 else keyframe_transfer_s)
+            schedule.add_idle_time(now_s - previous_s)
+            try:
+                schedule.admit_frame(index / 15, now_s)
+            except UnavailableError:
+                reconnection_count += 1
+                schedule.start_connection(now_s)
+        return reconnection_count
+
+    assert count_reconnections(0.05) == 0
+    with expect_open_bug():
+        assert count_reconnections(0.5) == 0
