@@ -11,8 +11,12 @@ from types import SimpleNamespace
 import pytest
 from msgspec import structs
 
+from dpsplit.common.tasks import TERMINATION_MESSAGE
 from dpsplit.edge.reporting.report_log import ReportLog
 from dpsplit.edge.reporting.report_outbox import ReportOutbox
+from dpsplit.feed import database
+from dpsplit.feed.crossing_publisher import CrossingPublisher
+from dpsplit.feed.server import run_feed_service
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.protocol.count_messages import REPORT_RETENTION_S, ReadReportsRequest
 from dpsplit.protocol.health_messages import GET_HEALTH
@@ -71,6 +75,27 @@ async def test_crossings_that_a_service_has_read_on_a_full_disk_are_published_on
         resource.prlimit(process_id, resource.RLIMIT_FSIZE, limits)
         await wait_until(lambda: messages)
     assert count_events(messages) == 1
+
+
+@requires_mosquitto
+async def test_a_clean_stop_leaves_no_acknowledged_crossing_in_the_queue(room, monkeypatch):
+    async def deliver_and_stop(*arguments):
+        positions = await deliver_batches(*arguments)
+        task.cancel(TERMINATION_MESSAGE)
+        await asyncio.sleep(0.1)
+        return positions
+
+    deliver_batches = CrossingPublisher._deliver_batches
+    monkeypatch.setattr(CrossingPublisher, "_deliver_batches", deliver_and_stop)
+    monkeypatch.setattr("dpsplit.feed.crossing_publisher._STOP_TIMEOUT_S", 60, raising=False)
+    await room.kill_server()
+    task = asyncio.create_task(run_feed_service(room.build_runtime(Role.FEED)))
+    async with serve_broker(room, room.directory), room.run_scripted_edge() as worker:
+        worker.add_frames(WALK)
+        await wait_until(task.done)
+    assert task.cancelled()
+    with database.open_reader(room.directory / "data" / "feed" / "feed" / database.FILE_NAME) as reader:
+        assert not reader.execute("SELECT 1 FROM unpublished_reports").fetchall()
 
 
 async def test_a_ready_publisher_is_preferred_and_keeps_its_reports_until_it_has_stored_them(tmp_path):

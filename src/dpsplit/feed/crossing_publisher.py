@@ -19,6 +19,7 @@ from dpsplit.transport.runtime import Runtime
 
 _POLL_INTERVAL_S = 0.5
 _REFUSAL_RETRY_INTERVAL_S = 2
+_STOP_TIMEOUT_S = 2
 _SUBSCRIPTION_DELAY_S = 3  # for the readers of a restarted broker, which keeps nothing for them
 
 ResultT = TypeVar("ResultT")
@@ -39,6 +40,11 @@ class CrossingPublisher:
         self._has_refusal = False  # in the latest page
         self._refused_payloads: dict[int, list[bytes]] = {}  # by position, of reports that the broker took in part
         self.has_reports = asyncio.Event()
+        self._page_lock = asyncio.Lock()  # held from a page's first message until its deletion
+
+    async def finish_page(self) -> None:
+        """Wait for the page in flight, which the next start would repeat, and begin no other."""
+        await wait_with_timeout(self._page_lock.acquire(), _STOP_TIMEOUT_S)
 
     def is_ready(self) -> bool:
         """Return whether the events of a new report would be published at once."""
@@ -61,8 +67,9 @@ class CrossingPublisher:
                         batches[position] = prefix + edge_name, (payloads := await anext(results))
                         if not payloads:
                             self._on_dropped(edge_name, crossing_count)
-                    positions = await self._deliver_batches(self._broker, batches)
-                    await self._retry_transaction(functools.partial(queue.delete_listed_reports, positions))
+                    async with self._page_lock:
+                        positions = await self._deliver_batches(self._broker, batches)
+                        await self._retry_transaction(functools.partial(queue.delete_listed_reports, positions))
 
     async def _read_pages(self, broker: FeedClient) -> AsyncIterator[list[QueuedReport]]:
         """Yield each new report once. Those that stay queued were refused, and are retried in turn between new ones."""

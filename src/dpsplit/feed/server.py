@@ -18,7 +18,7 @@ import prometheus_client
 from dpsplit.clients.device_list import fetch_device_records
 from dpsplit.common.errors import DpsplitError, InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.common.events import Ready
-from dpsplit.common.tasks import run_concurrently, wait_with_timeout
+from dpsplit.common.tasks import run_concurrently, run_with_shutdown, wait_with_timeout
 from dpsplit.configuration.endpoints import FeedServiceEndpoint
 from dpsplit.edge.reporting.time_spans import MAX_CORRECTION_S
 from dpsplit.feed import camera_setups, count_copies, count_queries, count_tables, database, operators
@@ -152,7 +152,7 @@ class _FeedService:
         }
         async with serve_methods(self._runtime, handlers, registry=self._registry, check_health=self._check_health):
             self._runtime.emit_event(Ready())
-            await run_concurrently(
+            tasks = run_concurrently(
                 self._maintain_state(),
                 self._keep_time(),
                 follow_peer_clocks(self._runtime, self._clock),
@@ -163,6 +163,7 @@ class _FeedService:
                 self._camera_copies.run_forever(),
                 self._watch_servers(),
             )
+            await run_with_shutdown(tasks, self._publisher.finish_page)
 
     async def _watch_servers(self) -> NoReturn:
         """The acknowledgements that this service has missed decide which of the backlog's time is flagged `moved`."""
