@@ -77,4 +77,37 @@ No fix is left to try: further ticks would exceed the token bucket, and a tick a
 
 The later checker counts from 40 ms earlier, and the later run needs 11% more CPU time. These runs do not separate the two. On another machine, one run of 7213ceb gave 98.9% and 1 s, and one of 0d4bf0f on 28 shared cores 95.7% and 4 s. A first round also committed from 300 or 436 devices in two of four later runs, and always from 1,500 before. No test shows any of this.
 
-Left to try: the CPU time of each role and of the simulator at bbe796b, 7213ceb and 67bf55c, and the cause of the small first round.
+### Causes
+
+The small first round was [bug 985](bug-985-small-first-round.md). It saved 14% of the devices' CPU time in the first 32 s, and so flatters a run. One run of 10b1249 on an idle machine met every goal (99.42%, 3 s, 99.3%), which no run below repeats.
+
+The scenario's first 32 s, which have no fault, ran on 32 otherwise idle cores. For diagnosis only, the third row has `CAPTURE_LEAD_S = 0`, so its deadline counts from the tick, as in release 0.3.
+
+| Code | First round | D5, per run | Retransmissions, thousands | CPU time of devices; edges |
+| --- | --- | --- | --- | --- |
+| bbe796b | Not recorded | Met in three of three | Not recorded | Not recorded |
+| d1e9a53, with bugs 985 and 986 fixed | 1,500 | 97.8, 88.1, 95.9% | 40, 74, 59 | 547 to 575 s; 83 to 87 s |
+| The same without the 40 ms | 1,500 | 99.6, 99.3% | 1, 4 | 529, 542 s; 82, 84 s |
+| 10b1249 | 1,500 | 89.2% | 77 | 578 s; 86 s |
+| 10b1249 | 341 | 98.4% | 28 | 496 s; 73 s |
+| 7213ceb | 515 | 98.6% | 21 | 491 s; 73 s |
+
+So the main cause is the 40 ms, which a real camera waits and release 0.3 did not count. Without them, the 99th percentile of the latency was 108 and 116 ms, and with them a device waits for only 105 ms after the tick. Retransmissions then rise, probably as hedges, which a device sends once it misses 5% of its deadlines. They load the host further.
+
+The whole scenario then ran three times on each commit, alternately.
+
+| | bbe796b | 29bd4cf |
+| --- | --- | --- |
+| D5, worst district | 93.3, 99.2, 99.6% | 88.0, 88.2, 92.0% |
+| L1, always that of the partition | 5, 2, 2 s | 12, 8, 8 s |
+| L3 | 85.2, 98.7, 99.6% | 86.8, 81.5, 93.2% |
+| 95% of the dead edge's devices offload again | 1.4, 0.7, 0.5 s | 1.6, 1.6, 0.9 s |
+| Median CPU time: devices, edges, store | 2,516, 395, 213 s | 2,708, 431, 268 s |
+| Accountants, feed, coordinators, helper | 47, 34, 29, 31 s | 54, 43, 31, 30 s |
+| Seconds for which the cores waited for the hypervisor | 326, 26, 2 | 33, 46, 2 |
+
+No run violated a safety condition, and each committed five rounds, the first from 1,500 devices. The later commit's edge died with 1,678 to 1,710 devices. The measured noise of its 15 sums was 11,473 to 11,687 steps, against 11,585 declared and 8,192 required.
+
+The CPU time is 9% higher, in every role that handles frames or the store. [Bug 986](bug-986-canary-scan-cost.md) was a small part of that. The hedges, and the heartbeat every 2 s that carries revocations, add datagrams; their shares were not measured, nor was the cause of the store's rise.
+
+This stays open. Dropping the 40 ms would weaken the checker, and cheaper simulated devices are speed work. It has no expected failure, because the result depends on the host's load: the same code gave 88 to 98%.
