@@ -22,4 +22,4 @@ The pairs at eye level share one box from their entry on, so no two tracks overl
 
 **Failed: a flag for zones.** It was set while weak, standing tracks made up over half of a zone's occupants. Scripted cars with a score of 0.35 have only such tracks, and none of 40 real cameras got the flag. But neither did the reported street, with 0.8 of 2 and 1.0 of 3 cars: three cars there never have a track. It was dropped.
 
-The edge cannot flag what no release holds. Left to try: [a better detector](bug-326-missed-cyclists.md), trained for long on more overlapping people and standing vehicles. Eight requests for a GPU got none, so no such training has run.
+The edge cannot flag what no release holds. Left to try: [a better detector](bug-326-missed-cyclists.md), trained for long on more overlapping people and standing vehicles. No GPU was available, so no such training has run.

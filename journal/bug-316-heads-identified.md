@@ -43,11 +43,11 @@ It was not applied: the heads would probably still be identified, and the audit'
 
 ## A stronger penalty on heads
 
-Five requests for a GPU got none. So the packaged weights trained for only 400 s on three cores, with a penalty of 50 instead of 7, on 841 of their photographs and the procedural scenes. `known_secret` fell from 20% to 12% in 10 s, and from 100% to 99% in 5 minutes. The mAP50 of the four cameras fell from 0.49 to 0.39, three times the allowed loss.
+No GPU was available. So the packaged weights trained for only 400 s on three cores, with a penalty of 50 instead of 7, on 841 of their photographs and the procedural scenes. `known_secret` fell from 20% to 12% in 10 s, and from 100% to 99% in 5 minutes. The mAP50 of the four cameras fell from 0.49 to 0.39, three times the allowed loss.
 
 ## A long fine-tuning that did not run
 
-Three more requests for an H200 got none, so **no further variant was trained**. Penalties of 20 and 50, with and without distillation from the packaged network, were prepared on 1,548 model-labelled photographs, and so was input noise. That training ran for two steps on a CPU.
+No GPU was available later either, so **no further variant was trained**. Penalties of 20 and 50, with and without distillation from the packaged network, were prepared on 1,548 model-labelled photographs, and so was input noise. That training ran for two steps on a CPU.
 
 Only the packaged weights were measured again, with 24 newly cut heads from MOT15 and 288 trials. `exact_video` identified 6% in 10 s and 14% in 5 minutes, `estimated_warp` 6% and 24%, and `known_secret` 21% and 100%. The four cameras' mAP50 was 0.487.
 

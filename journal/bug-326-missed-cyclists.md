@@ -14,8 +14,8 @@
 
 Each variant moves along the same curve, and finds more cyclists only with more false ones. The streets hold just 28 large cyclists. The training was 0.2% of the packaged weights', so it shows only that a short one does not help.
 
-Five requests for a GPU got none. The short training of bug 316 also pasted its 129 real cyclists with three times their weight. With its stronger penalty on heads, it found only 37 of CamVid's cyclists, at an AP50 of 0.58. That run cannot separate the two changes.
+No GPU was available. The short training of bug 316 also pasted its 129 real cyclists with three times their weight. With its stronger penalty on heads, it found only 37 of CamVid's cyclists, at an AP50 of 0.58. That run cannot separate the two changes.
 
-Three more requests for an H200 got none. So a long fine-tuning that draws frames with real cyclists four times as often, and doubles the cyclists' loss, did not run.
+No GPU was available later either. So a long fine-tuning that draws frames with real cyclists four times as often, and doubles the cyclists' loss, did not run.
 
 Left to try: that fine-tuning, or a full training with many more real cyclists under a permissive licence, and then a new audit. Both need a GPU or up to about 210 core-hours, and the second also needs such photographs, which we do not have.
