@@ -53,3 +53,20 @@ Three RTSP cameras on two busy x86 cores ran for 30 s per round trip. Each cell 
 So 30 ms is about the median, while D5 asks for 99% of the frames. Without a network delay, two of three cameras had a median latency of 112 ms for 40 s: a frame that has moved to a later tick is skipped only if its reply would be late.
 
 A tester checked the changes from aea33d1 to fb2ab9a. 98a16f3 had weakened `test_save_just_before_a_stop_becomes_the_previous_save`, which passed without the line that it guards. It now empties the file as Mosquitto exits, and fails without that line again.
+
+## Third review
+
+A third reviewer, who wrote none of the changes, read each changed line of the tests, the checker, the audit, the CI and the manual from 10b1249 to 564b75e9, and of the adapted reproduction scripts.
+
+| Item | Verdict |
+| --- | --- |
+| Former expected failures of 126, 218, 314, 852, 887 | As strict or stricter. Those of the first four fail with their fixes disabled, and so does a variant of that of 887. |
+| That of 607 | It only read a scenario file, and its successor runs the scenario. The reviewer lacked the 16 cores to run it. |
+| The window of `test_video_labels.py`, the set-up of `test_rollback.py` and `test_alerts.py` | As strict. |
+| The canary scan (986) | The same result as before on 20,000 random messages, of which 12,905 held the canary. |
+| Other new tests | Most were run against the code before their fixes, or against one of eight mutations. Those that still passed are controls, or guard against a side effect of a fix. The etcd test of 976 was only read. |
+| New expected failures of 126, 607, 815, 816, 930 | Each accepts only its own assertion. |
+| Flakiness | 29 cases with real time or processes passed, or failed as expected, three times each on two oversubscribed cores. |
+| D2 and the manual's `latency_ms` | They now state that an RTSP result can be one frame interval late. The checked condition is unchanged, and [bug 930](bug-930-rtsp-frame-waits-for-next.md) is open. |
+| The script of crossings after a restart | **Weaker; restored.** After one failure, it had been changed to accept repeated events. It passed three times in its strict form, but the code showed that a clean stop could repeat events ([bug 972](bug-972-clean-stop-repeats-crossings.md)). |
+| The scripts of a second turn, of revoked keys at the broker, and of a round during a rotation | **They could pass without their triggers; corrected.** The first two then passed. The third was not run again, but its last log shows the trigger. |
