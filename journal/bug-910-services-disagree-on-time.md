@@ -10,4 +10,4 @@ The tester's script then gave `offloading`, and 0 of 10 crossings in the future.
 
 **Cost.** One new method between services. Two services on one host give its clock two votes. If half of the clocks are wrong when everything starts, nothing says which half, and the services agree on either.
 
-**Tests.** The last five in `tests/feed/test_clock.py`.
+**Tests.** Those that call `run_services` in `tests/feed/test_clock.py`.

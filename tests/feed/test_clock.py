@@ -1,6 +1,6 @@
 import pytest
 
-from dpsplit.feed.clock import FeedClock
+from dpsplit.feed.clock import ClockState, FeedClock
 
 YEAR_S = 365 * 86400
 
@@ -120,6 +120,21 @@ def test_two_services_follow_a_lasting_step_of_all_clocks():
 
     errors_s = run_services(get_error_s, get_error_s, edge_count=2)[1]
     assert errors_s[:50] == [{0}] * 50 and errors_s[55:] == [{300}] * 145
+
+
+@pytest.mark.parametrize("absent_name", ["edge-0", "peer"])
+def test_the_outage_of_a_right_clock_does_not_break_a_tie(absent_name):
+    time_s = error_s = 0
+    clock = FeedClock(lambda: 1e9 + time_s + error_s, lambda: time_s)
+    for time_s in range(300):
+        error_s, true_time_s = 300 * (time_s > 20), 1e9 + time_s
+        clock.add_vote("edge-1", true_time_s + error_s, true_time_s)
+        if absent_name != "edge-0" or time_s < 100:
+            clock.add_vote("edge-0", true_time_s, true_time_s)
+        if absent_name != "peer" or time_s < 100:
+            clock.add_peer_vote("peer", ClockState(true_time_s, true_time_s, time_s), wins_tie=True)
+        clock.update_time()
+        assert clock.get_time_s() == true_time_s
 
 
 def test_a_service_names_the_edge_that_follows_the_other_time_of_an_unreachable_peer():

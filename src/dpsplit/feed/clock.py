@@ -11,6 +11,7 @@ from msgspec import Struct
 from dpsplit.protocol.feed_messages import Duration, UnixTime
 
 _VOTE_LIFETIME_S = 10
+_ABSENT_VOTE_LIFETIME_S = 86400  # in the median, so that an outage gives no wrong clock a majority
 _MAX_CORRECTION_S = 2
 _STEP_CONFIRMATION_S = 30
 _MAX_UPDATE_INTERVAL_S = 2  # the rest of a longer interval is a pause of this process, and confirms no step
@@ -133,9 +134,10 @@ class FeedClock:
         return [vote for vote in self._peer_votes.values() if now_s - vote.time_s < _VOTE_LIFETIME_S]
 
     def _list_offsets(self, now_s: float) -> list[float]:
-        """Return the offset of this machine's wall clock, and then those of the recent votes."""
-        peer_offsets_s = [vote.wall_offset_s for vote in self._list_peer_votes(now_s)]
-        return [self._get_wall_time_s() - now_s, *peer_offsets_s, *self._list_edge_offsets(now_s)]
+        """Return the offset of this machine's wall clock, and then those of the other servers' last votes."""
+        votes = [*self._votes.values(), *((vote.time_s, vote.wall_offset_s) for vote in self._peer_votes.values())]
+        offsets_s = [offset_s for time_s, offset_s in votes if now_s - time_s < _ABSENT_VOTE_LIFETIME_S]
+        return [self._get_wall_time_s() - now_s, *offsets_s]
 
     def _compute_median_offset(self, now_s: float) -> float:
         """The services' oldest time breaks a tie. Votes arrive with a delay, so this machine's replaces a close one.
