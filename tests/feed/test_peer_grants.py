@@ -63,9 +63,10 @@ def test_an_abandoned_grant_outlasts_a_restart_and_queues_only_the_events_that_n
         (lambda grants: grants.record_edge_grants({1: 5}, []), None),
         (lambda grants: grants.record_edge_grants({2: 5}, []), GRANT),  # the edge has a new disk
         (lambda grants: grants.record_edge_grants({1: 3}, []), GRANT._replace(first_number=4)),  # or an old one
-        (lambda grants: grants.record_peer_queue(7, {1: 2}), None),
-        (lambda grants: grants.record_peer_queue(7, {}), None),
-        (lambda grants: grants.record_peer_queue(8, {}), GRANT),  # the peer has a new disk
+        (lambda grants: grants.record_peer_queue(7, {1: 2}, {1: 5}), None),
+        (lambda grants: grants.record_peer_queue(7, {}, {1: 5}), None),
+        (lambda grants: grants.record_peer_queue(7, {}, {1: 3}), GRANT._replace(first_number=4)),  # its disk is full
+        (lambda grants: grants.record_peer_queue(8, {}, {1: 5}), GRANT),  # the peer has a new disk
     ],
 )
 def test_a_grant_is_abandoned_only_if_neither_its_edge_nor_its_publisher_has_it(

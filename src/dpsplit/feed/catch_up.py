@@ -16,6 +16,8 @@ from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 from typing import NoReturn
 
+from msgspec import structs
+
 from dpsplit.clients.feed_client import fetch_hour
 from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.common.tasks import wait_with_timeout
@@ -151,9 +153,9 @@ class CatchUp:
         min_time_s, edges = time.monotonic() - min_duration_s, self._edges.items()
         return {name: edge.error for name, edge in edges if not edge.is_reachable and edge.answered_at_s < min_time_s}
 
-    def get_publisher_state(self) -> tuple[int, dict[int, int]]:
-        """Return `publisher_id` and the unpublished numbers. During its start, a service may lack some of them."""
-        return (self.publisher_id, self._thread.state.unpublished_numbers) if self._has_started else (0, {})
+    def get_started_publisher_id(self) -> int:
+        """Return 0 during the start, in which a service may lack some of the reports that it has to publish."""
+        return self.publisher_id if self._has_started else 0
 
     def has_backlog(self) -> bool:
         return not self._are_settled(self._edges.values(), 0) or self.count_remaining_reports() > 0
@@ -319,9 +321,12 @@ class CatchUp:
             progress.is_queried.clear()
             pause_s, poll_start_s = _POLL_INTERVAL_S, time.monotonic()
             try:
+                request = structs.replace(request, run_ids=state.peer_grants.list_run_ids())
                 response = await self._call_peer(peer, READ_COVERAGE, request)
                 progress.is_reachable = True
-                state.peer_grants.record_peer_queue(response.publisher_id, response.unpublished_numbers)
+                state.peer_grants.record_peer_queue(
+                    response.publisher_id, response.unpublished_numbers, response.stored_numbers
+                )
                 if response.instance_id != request.instance_id:
                     offered, incident_id = {}, 0
                     list_hours = functools.partial(count_copies.list_last_copied_hours, state.connection)

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Mapping
 from dpsplit.protocol.count_messages import GrantRange
 
 _GRANT_TIMEOUT_S = 60
-_MIN_OUTDATED_AGE_S = 2  # before which a peer's answer may be older than the edge's
+_MAX_LISTED_RUN_COUNT = 300  # so that they fit into a request
 _MAX_NUMBER = 2**52
 
 
@@ -29,12 +29,23 @@ class PeerGrants:
                 ages_s[grant._replace(first_number=first_number)] = age_s
         self._ages_s = ages_s | dict.fromkeys(grants, 0.0)
 
-    def record_peer_queue(self, publisher_id: int, unpublished_numbers: Mapping[int, int]) -> None:
-        self._ages_s = {
-            grant: age_s
-            for grant, age_s in self._ages_s.items()
-            if grant.publisher_id != publisher_id or (age_s < _MIN_OUTDATED_AGE_S and grant.last_number < _MAX_NUMBER)
-        } | {GrantRange(publisher_id, *item, _MAX_NUMBER): 0.0 for item in unpublished_numbers.items()}
+    def record_peer_queue(
+        self, publisher_id: int, unpublished_numbers: Mapping[int, int], stored_numbers: Mapping[int, int]
+    ) -> None:
+        """The peer's answer replaces its grants up to `stored_numbers`. It confirms none that it has not stored."""
+        ages_s = {}
+        for grant, age_s in self._ages_s.items():
+            first_number = max(grant.first_number, stored_numbers.get(grant.run_id, 0) + 1)
+            if grant.publisher_id != publisher_id:
+                ages_s[grant] = age_s
+            elif first_number <= grant.last_number < _MAX_NUMBER:
+                ages_s[grant._replace(first_number=first_number)] = age_s
+        self._ages_s = ages_s | {
+            GrantRange(publisher_id, *item, _MAX_NUMBER): 0.0 for item in unpublished_numbers.items()
+        }
+
+    def list_run_ids(self) -> list[int]:
+        return list({grant.run_id for grant in self._ages_s})[:_MAX_LISTED_RUN_COUNT]
 
     def find_publisher(self, run_id: int, number: int) -> int:
         """Return 0 if no grant has the report."""

@@ -37,7 +37,7 @@ from dpsplit.feed.peer_clocks import READ_CLOCK, follow_peer_clocks
 from dpsplit.feed.report_queue import ReportQueue
 from dpsplit.feed.server_watch import watch_servers
 from dpsplit.feed.setup_follower import SetupFollower
-from dpsplit.feed.state import FeedState
+from dpsplit.feed.state import FeedState, read_run_numbers
 from dpsplit.feed.state_thread import StateThread
 from dpsplit.protocol import control_room_messages as messages
 from dpsplit.protocol import count_messages, feed_messages
@@ -269,9 +269,18 @@ class _FeedService:
             await self._catch_up.wait_until_current()
         change_number = request.change_number if request.instance_id == self._instance_id else 0
         has_backlog = self._catch_up.has_backlog()
+        publisher_id = self._catch_up.get_started_publisher_id()
+
+        def read_response(reader: sqlite3.Connection) -> CoverageResponse:
+            coverage = count_copies.read_coverage(reader, change_number, request.hours)
+            response = CoverageResponse(self._instance_id, *coverage, has_backlog, publisher_id)
+            if publisher_id:  # one snapshot, so that no stored report is taken for a published one
+                response.unpublished_numbers = ReportQueue(reader, "unpublished_reports").read_first_numbers()
+                response.stored_numbers = read_run_numbers(reader, request.run_ids)
+            return response
+
         # A peer takes a refusal for an outage, and then answers without this service's counts. So it waits for no slot.
-        coverage = await self._run_query(count_copies.read_coverage, change_number, request.hours)
-        return CoverageResponse(self._instance_id, *coverage, has_backlog, *self._catch_up.get_publisher_state())
+        return await self._run_query(read_response)
 
     def _read_relayed_reports(
         self, reader: sqlite3.Connection, numbers: dict[int, int]

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import itertools
+import json
 import sqlite3
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -51,6 +52,13 @@ class _Acknowledgements(Struct):
     """The part of a CameraSetup that applies before the store has answered."""
 
     acknowledged_at_s: dict[AlertKind, float] = {}
+
+
+def read_run_numbers(connection: sqlite3.Connection, run_ids: Iterable[int]) -> dict[int, int]:
+    """Return the last stored number of each run, whatever its edge."""
+    query = "SELECT run_id, max(number) FROM runs WHERE run_id IN (SELECT value FROM json_each(?)) GROUP BY run_id"
+    numbers = dict.fromkeys(run_ids, 0)
+    return numbers | dict(connection.execute(query, [json.dumps(list(numbers))]))
 
 
 class FeedState:
@@ -179,9 +187,7 @@ class FeedState:
         return dict(reversed(self.connection.execute(query, [edge_name, _MAX_LISTED_RUN_COUNT]).fetchall()))
 
     def read_run_numbers(self, run_ids: Iterable[int]) -> dict[int, int]:
-        """Return the last stored number of each run, whatever its edge."""
-        numbers = dict(self.connection.execute("SELECT run_id, max(number) FROM runs GROUP BY run_id"))
-        return {run_id: numbers.get(run_id, 0) for run_id in run_ids}
+        return read_run_numbers(self.connection, run_ids)
 
     def run_maintenance(self, now_s: float, elapsed_s: float) -> list[tuple[str, int]]:
         """Update the alerts, and do a bounded amount of summing, archiving and deletion.

@@ -266,6 +266,7 @@ class CoverageRequest(Struct, frozen=True):
     instance_id: Count = 0
     change_number: Count = 0
     hours: NumberRange | None = None  # None selects all
+    run_ids: list[Count] = []  # for the response's `stored_numbers`
 
 
 class CoverageResponse(Struct):
@@ -273,8 +274,11 @@ class CoverageResponse(Struct):
     change_number: Count
     items: list[Coverage]
     has_backlog: bool = False  # the service is still reading older reports from edges
-    publisher_id: Count = 0  # these two are as in a ReadReportsRequest, once the service has caught up after its start
+    publisher_id: Count = (
+        0  # these three are as in a ReadReportsRequest, once the service has caught up after its start
+    )
     unpublished_numbers: dict[Count, Count] = {}
+    stored_numbers: dict[Count, Count] = {}
 
 
 class HourRequest(Struct, frozen=True):
