@@ -18,3 +18,5 @@ The wait remains, and the deadline starts after it. An `offloaded` result can be
 | Turn the parser off, and take a short fragment of the usual last slice as the frame's end | Of 300 frames from GStreamer, 290 ended at once with one or four slices each. With slices of up to 8,000 bytes, 49 did, and 4 were cut short, which damages the picture until the next keyframe. With 1,200 bytes, none did. RTP also permits fragments of any size. |
 
 Left to try: an RTSP client of the project's own, which reads the marker bit. It would replace FFmpeg's authentication, TLS, redirects and depacketizers, and needs real cameras to test.
+
+Since the fix of [bug 938](bug-938-short-gap-reconnects.md), the frame before a gap of 2 to 5 s keeps its result too. A tester saw one as `offloaded` with a `latency_ms` of 3,115.
