@@ -41,7 +41,7 @@ from dpsplit.protocol.budget_messages import (
 from dpsplit.protocol.identity import Role
 from dpsplit.store.backend import TARGET_BATCH_BYTES
 from dpsplit.store.interface import MAX_VALUE_BYTES
-from dpsplit.store.server import run_store
+from dpsplit.store.server import reset_store, run_store
 from dpsplit.transport.runtime import Runtime
 from tests.support.accountant import SMALL_PLAN, DeviceRun, LinkedRun, enroll_devices, open_operator
 from tests.support.backups import create_backup, replace_store
@@ -449,3 +449,30 @@ async def test_copy_of_the_data_directory_from_before_a_restore_is_detected(depl
     async with serve_store(deployment):
         with pytest.raises(ConflictError, match="rolled back"):
             await read_account(deployment)
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+async def test_older_copy_is_detected_directly_after_a_reset(deployment, backup_path, tmp_path, is_restored):
+    shutil.copytree(tmp_path / "data", tmp_path / "copy")
+    async with serve_account_roles(deployment):
+        await DeviceRun(deployment.build_runtime(Role.DEVICE, "a")).open_incarnation()
+    if is_restored:
+        await replace_store(deployment, backup_path)
+    else:
+        reset_store(deployment.configuration, "store-0")
+    shutil.rmtree(tmp_path / "data")
+    (tmp_path / "copy").rename(tmp_path / "data")
+    async with serve_store(deployment):
+        with pytest.raises(ConflictError, match="rolled back"):
+            await read_account(deployment)
+
+
+async def test_restore_with_a_lower_version_serves(deployment, backup_path):
+    first = await replace_store(deployment, backup_path, delay_s=86_400)
+    async with serve_account_roles(deployment):
+        await DeviceRun(deployment.build_runtime(Role.DEVICE, "a")).open_incarnation()
+    shutil.rmtree(deployment.configuration.data_directory / "operator")
+    second = await replace_store(deployment, backup_path, is_change_log_lost=True)
+    assert second.first_version < first.first_version
+    async with serve_store(deployment):
+        assert (await read_account(deployment)).feature_spend == second.max_feature_charge

@@ -65,17 +65,13 @@ class Witness:
         format_version, restore_version, revision = _WITNESS_STRUCT.unpack(content)
         self.position = (restore_version, revision) if format_version == _WITNESS_FORMAT_VERSION else (0, 0)
 
-    def record_position(self, position: tuple[int, int]) -> None:
-        if position > self.position:
+    def record_position(self, position: tuple[int, int], *, may_decrease: bool = False) -> None:
+        if may_decrease or position > self.position:
             self.position = position
             try:
                 os.pwrite(self._descriptor, _WITNESS_STRUCT.pack(_WITNESS_FORMAT_VERSION, *position), 0)
             except OSError as error:  # the commit is durable, so its caller must not see a failure
                 _logger.warning("cannot write %s: %s", self.path, error)
-
-    def clear_position(self) -> None:
-        os.pwrite(self._descriptor, bytes(_WITNESS_STRUCT.size), 0)
-        self.position = (0, 0)
 
     def initialize_trailer(self, default: bytes) -> bytes:
         """Return the bytes that follow the position, which release 0.3 ignores. Write `default` if there are none."""
@@ -109,14 +105,13 @@ def open_witnesses(path: Path) -> Iterator[list[Witness]]:
         yield witnesses
 
 
-def clear_witnesses(path: Path) -> None:
+def clear_witness(path: Path) -> None:
     """Prepare for a restore. The identifier stays, so that the second witness exposes a copy from before it."""
     if not path.exists():
         return
     try:
-        with open_witnesses(path) as witnesses:
-            for witness in witnesses:
-                witness.clear_position()
+        with contextlib.closing(Witness(path)) as witness:
+            witness.record_position((0, 0), may_decrease=True)
     except OSError:
         path.unlink(missing_ok=True)
 

@@ -11,7 +11,7 @@ from dpsplit.configuration.deployment import Configuration
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol.identity import Role
 from dpsplit.store.etcd.directory import REPLACED_PREFIX, MemberDirectory, MemberState, create_replaced_directory
-from dpsplit.store.rollback import clear_witnesses, get_witness_path, open_witnesses
+from dpsplit.store.rollback import clear_witness, get_witness_path, open_witnesses
 from dpsplit.store.service import StoreService
 from dpsplit.store.sqlite_backend import DATABASE_FILE_NAME, SqliteBackend, create_database
 from dpsplit.transport.fleet_state import STATEMENT_FILE_NAME
@@ -30,7 +30,7 @@ def initialize_store(configuration: Configuration, name: str, *, awaits_restore:
     if paths := _list_state_paths(directory):
         raise InvalidInputError(f"{paths[0]} exists; a new store needs an empty directory")
     if awaits_restore:
-        clear_witnesses(get_witness_path(configuration, name))
+        clear_witness(get_witness_path(configuration, name))
     else:
         get_witness_path(configuration, name).unlink(missing_ok=True)
     if configuration.store.kind == "etcd":

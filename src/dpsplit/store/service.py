@@ -163,7 +163,18 @@ class StoreService:
             witness.record_position((self._restore_version, max(filter(None, revisions), default=0)))
         if caller.role is Role.OPERATOR and any(HEADER_KEY in item.puts for item in transactions):
             self._invalidate_state()
+        for transaction, revision in zip(transactions, revisions, strict=True):
+            if revision and self._witnesses and COMPLETE_KEY in transaction.puts:
+                await self._record_completion(revision)
         return revisions
+
+    async def _record_completion(self, revision: int) -> None:
+        """A restore starts a new history, whose restore version is lower if an earlier clock was wrong."""
+        self._invalidate_state()
+        with contextlib.suppress(DpsplitError):  # the commit is durable, so its caller must not see a failure
+            await self.refresh_state()
+            for witness in self._witnesses:
+                witness.record_position((self._restore_version, revision), may_decrease=True)
 
     async def _scan_page(self, caller: Identity, request: remote_backend.ScanRequest) -> Page:
         access.check_prefix(caller.role, request.prefix)
