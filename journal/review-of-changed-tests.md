@@ -56,7 +56,7 @@ A tester checked the changes from aea33d1 to fb2ab9a. 98a16f3 had weakened `test
 
 ## Third review
 
-A third reviewer, who wrote none of the changes, read each changed line of the tests, the checker, the audit, the CI and the manual from 10b1249 to 564b75e9, and of the adapted reproduction scripts.
+A third reviewer, who wrote none of the changes, read each changed line of the tests, the checker, the audit, the CI and the manual from 10b1249 to 3178ccd1, and of the adapted reproduction scripts.
 
 | Item | Verdict |
 | --- | --- |
@@ -67,6 +67,6 @@ A third reviewer, who wrote none of the changes, read each changed line of the t
 | Other new tests | Most were run against the code before their fixes, or against one of eight mutations. Those that still passed are controls, or guard against a side effect of a fix. The etcd test of 976 was only read. |
 | New expected failures of 126, 607, 815, 816, 930 | Each accepts only its own assertion. |
 | Flakiness | 29 cases with real time or processes passed, or failed as expected, three times each on two oversubscribed cores. |
-| D2 and the manual's `latency_ms` | They now state that an RTSP result can be one frame interval late. The checked condition is unchanged, and [bug 930](bug-930-rtsp-frame-waits-for-next.md) is open. |
+| D2 and the manual's `latency_ms` | They now state that RTSP cameras violate it. The checked condition is unchanged, and [bug 930](bug-930-rtsp-frame-waits-for-next.md) is open. |
 | The script of crossings after a restart | **Weaker; restored.** After one failure, it had been changed to accept repeated events. It passed three times in its strict form, but the code showed that a clean stop could repeat events ([bug 972](bug-972-clean-stop-repeats-crossings.md)). |
 | The scripts of a second turn, of revoked keys at the broker, and of a round during a rotation | **They could pass without their triggers; corrected.** The first two then passed. The third was not run again, but its last log shows the trigger. |
