@@ -16,8 +16,13 @@ Release 0.3 (bbe796b) and a later commit ran alternately, three times each, on a
 | Camera process, ms per frame | daf34ac | 15.9 (13.5 to 16.3) | 16.8 (16.3 to 19.0) |
 | Link process, ms per frame | daf34ac | 1.83 (1.59 to 1.86) | 1.70 (1.69 to 2.18) |
 | Camera process, MiB | daf34ac | 173 (172 to 173) | 178 (177 to 179) |
+| `benchmarks/edge_stages.py`, µs per frame | 54525dd | 14.1 (13.3 to 15.4) | 13.1 (12.9 to 14.8) |
+| Of that, counts and reports | 54525dd | 1.58 (1.42 to 1.89) | 1.80 (1.77 to 2.03) |
+| Camera process, ms per frame | 54525dd | 14.4 (13.6 to 16.2) | 15.6 (14.6 to 17.2) |
+| Link process, ms per frame | 54525dd | 1.58 (1.42 to 1.68) | 1.55 (1.47 to 1.75) |
+| Camera process, MiB | 54525dd | 172 (171 to 177) | 177 (177 to 179) |
 
-The counts' stage, the camera's memory and the camera's latest CPU time (5% more) lie above the release's range. Every run offloaded all 450 frames.
+The counts' stage (14 to 36% more) and the camera's memory are higher in the last measurements. So is the camera's median CPU time, by 5 and 8%, although the ranges touch or overlap. Every run offloaded all 450 frames.
 
 The first two rows precede the changes to the tracker (bugs 222 to 225 and 845). A repeat on 4d1c588 gave no figure, because it was pinned to one core, on which the benchmark's parallel set-up exceeded its limit of 200 s.
 
