@@ -8,12 +8,12 @@
 
 **A wrong argument.** This was first closed as impossible, because every byte equals that of an ordinary restart. That holds for a snapshot of the machine, but not for a copy of a directory, which was the reported case.
 
-**Fix.** A SQLite store keeps a second witness in the user's state directory. Its name derives from the first one's path and from a random identifier in it. A new store, and a reset by an earlier release, delete that identifier, so no old witness closes a new store, and a copy at another path is a separate store. Witnesses of deleted deployments are removed at a store's start, 30 days after their last write. Bug 823 has two gaps of the first version.
+**Fix.** A SQLite store keeps a second witness in the user's state directory. Its name derives from the first one's path and from the deployment's identifier, so no old witness closes a new deployment's store, and a copy at another path is a separate store. Witnesses of deleted deployments are removed at a store's start, 30 days after their last write. Bugs 823, 826 and 829 are gaps of the first version, which used a random identifier in the first witness.
 
 Comparing inode numbers or creation times was rejected without a prototype: every move to a new disk would close the store, and cost a reconcile's charge.
 
-**Cost.** A second `pwrite` per commit, without `fsync`. The first witness grows by 16 bytes, which earlier releases ignore.
+**Cost.** A second `pwrite` per commit, without `fsync`.
 
-**Open; no fix is left to try** if the state directory and the cameras' disks return with the copy, as in a snapshot of the only machine. Charging every stop as lost time would take budget at each restart, which BUD-6 forbids. There is no second witness for etcd, for a copy from before this fix, or under the example systemd unit, which hides the home directory. Only cameras and operators on other machines expose those.
+**Open; no fix is left to try** if the state directory and the cameras' disks return with the copy, as in a snapshot of the only machine. Charging every stop as lost time would take budget at each restart, which BUD-6 forbids. There is no second witness for etcd, or under the example systemd unit, which hides the home directory. Only cameras and operators on other machines expose those.
 
 **Tests.** `test_copy_of_the_whole_data_directory_returns_no_budget` in `tests/administration/test_restore_bounds.py` was the expected failure, and the one after it shows the snapshot. `test_second_witness_applies_to_no_other_store` is in `test_rollback.py`.

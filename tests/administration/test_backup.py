@@ -45,7 +45,7 @@ from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET, get_profile
 from dpsplit.protocol.budget_messages import MAX_GRANT_S
 from dpsplit.protocol.identity import Role
 from dpsplit.store.interface import LATEST_VERSION_KEY, Transaction
-from dpsplit.store.rollback import UPTIME_KEY
+from dpsplit.store.rollback import UPTIME_KEY, get_witness_path
 from dpsplit.store.server import reset_store, run_store
 from dpsplit.transport.network import Network
 from dpsplit.transport.runtime import Runtime
@@ -508,6 +508,16 @@ async def test_restore_starts_no_store_behind_a_port_forward_that_is_down(deploy
         write_initial_addresses(remote, deployment.build_runtime(Role.OPERATOR).name)
     write_configuration(deployment)
     shutil.rmtree(store_directory := configuration.data_directory / "store")
+    get_witness_path(configuration, member.name).unlink()  # no member has run on this machine
     for arguments in ("restore", backup_path), ("reconcile",):
         assert "on 127.0.0.2" in await run_command_async(deployment.directory, *arguments, expected_status=1)
     assert not store_directory.exists()
+
+
+async def test_restore_starts_the_store_that_has_run_here_although_init_had_another_address(deployment, backup_path):
+    configuration = deployment.configuration
+    member = configuration.store.members[0].model_copy(update={"host": "127.0.0.2"})
+    remote = configuration.model_copy(update={"store": configuration.store.model_copy(update={"members": (member,)})})
+    write_initial_addresses(remote, deployment.build_runtime(Role.OPERATOR).name)
+    write_configuration(deployment)
+    assert "Restored 2 accounts" in await run_command_async(deployment.directory, "restore", backup_path)

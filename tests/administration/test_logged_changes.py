@@ -6,18 +6,22 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from dpsplit.accountant import ledger, records
 from dpsplit.accountant.ledger import BudgetPlan
-from dpsplit.administration.change_log import append_change, read_last_confirmation
+from dpsplit.administration import account_restoration
+from dpsplit.administration.change_log import Change, append_change, read_last_confirmation
 from dpsplit.administration.model_changes import log_model_change
-from dpsplit.administration.operator_client import Enrollment
+from dpsplit.administration.operator_client import Enrollment, _build_transaction
 from dpsplit.administration.restore import reconcile_store
 from dpsplit.administration.restore_plan import RestoreOptions
 from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.pki.enrollment import build_default_plan, log_certificates
+from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Role, read_identity
-from dpsplit.store.interface import Transaction
+from dpsplit.store.interface import Entry, Transaction
+from dpsplit.store.records import encode_record
 from tests.support.accountant import SMALL_PLAN, open_operator
 from tests.support.approval import build_trained_model, serve_model
 from tests.support.backups import create_backup, replace_store
@@ -222,3 +226,44 @@ async def test_restore_keeps_the_last_profile(deployment, backup_path, first_pro
     await replace_store(deployment, backup_path)
     async with serve_store(deployment), open_operator(deployment) as operator:
         assert (await operator.read_accounts())["a"].usage.profile == second_profile
+
+
+async def test_restore_keeps_the_order_of_one_log_after_a_clock_correction(deployment, backup_path):
+    plan = build_default_plan(deployment.configuration)
+    plan = replace(plan, training_budget=2 * plan.training_budget)
+    async with serve_store(deployment):
+        for profile, offset_s in ("accurate", 40), ("strict", 0):
+            clock = {"get_wall_time_s": lambda offset_s=offset_s: time.time() + offset_s}
+            async with open_operator(deployment, **clock) as operator:
+                await operator.raise_budgets({"a": replace(plan, usage=replace(plan.usage, profile=profile))})
+    await replace_store(deployment, backup_path)
+    async with serve_store(deployment), open_operator(deployment) as operator:
+        assert (await operator.read_accounts())["a"].usage.profile == "strict"
+
+
+@pytest.mark.parametrize("is_revocation_stored", [False, True])
+@pytest.mark.parametrize("is_forked", [False, True])
+def test_replacement_ends_only_a_revocation_that_it_has_seen(monkeypatch, is_forked, is_revocation_stored):
+    """In a fork, a rollback has lost the replacement, and another operator then revokes the earlier key."""
+
+    def build_change(operator, name, time_s, account, transition):
+        action = OperatorAction(action_id=name, time_s=time_s, operator=operator, action=name, reason="")
+        entries = {"a": Entry(encode_record(account), 1)}
+        return Change(
+            format_version=1,
+            time_s=time_s,
+            puts=_build_transaction(entries, lambda *_: transition(account), action).puts,
+        )
+
+    account, key = ledger.create_account("a", b"1" * 32, SMALL_PLAN), records.get_account_key("a")
+    revocation = build_change("second", "revoke", 110 if is_forked else 90, account, ledger.revoke_device)
+    seen_account = account if is_forked else ledger.revoke_device(account)
+    replacement = build_change("first", "replace_board", 100, seen_account, lambda a: ledger.replace_key(a, b"2" * 32))
+    values = dict(revocation.puts) if is_revocation_stored else {key: encode_record(account)}
+    statement = mock.Mock(decode_device_keys=lambda: {account.key_digest})  # both actions revoke that key
+    monkeypatch.setattr(account_restoration, "list_statements", lambda _: [statement])
+    monkeypatch.setattr(account_restoration, "select_highest_statement", lambda _: {})
+    merged = account_restoration.merge_changes(
+        values, sorted([revocation, replacement], key=lambda change: change.time_s)
+    )
+    assert records.decode_record(key, merged[key], ledger.Account).is_revoked == is_forked

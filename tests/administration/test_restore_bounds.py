@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import shutil
 import time
 from unittest import mock
@@ -476,3 +477,16 @@ async def test_restore_with_a_lower_version_serves(deployment, backup_path):
     assert second.first_version < first.first_version
     async with serve_store(deployment):
         assert (await read_account(deployment)).feature_spend == second.max_feature_charge
+
+
+async def test_copy_of_the_data_directory_from_before_the_upgrade_is_detected(deployment, backup_path, tmp_path):
+    shutil.copytree(tmp_path / "data", tmp_path / "copy")
+    for witness_path in *(tmp_path / "data").glob("*.witness"), *(tmp_path / "copy").glob("*.witness"):
+        os.truncate(witness_path, 24)  # the length that release 0.3 writes
+    async with serve_account_roles(deployment):
+        await DeviceRun(deployment.build_runtime(Role.DEVICE, "a")).open_incarnation()
+    shutil.rmtree(tmp_path / "data")
+    (tmp_path / "copy").rename(tmp_path / "data")
+    async with serve_store(deployment):
+        with pytest.raises(ConflictError, match="rolled back"):
+            await read_account(deployment)

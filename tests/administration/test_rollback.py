@@ -34,7 +34,7 @@ def build_clock(hour_count):
 
 
 @pytest.mark.parametrize("evidence", ["witness", "changes.jsonl", "grant", "model version"])
-async def test_copy_is_detected_and_reconciled(deployment, tmp_path, evidence):
+async def test_copy_is_detected_and_reconciled(deployment, tmp_path, monkeypatch, evidence):
     store_path, log_path = tmp_path / "data/store", tmp_path / "data/operator"
     run, other_run = (DeviceRun(deployment.build_runtime(Role.DEVICE, name)) for name in ("bus", "stolen"))
     async with serve_account_roles(deployment):
@@ -50,6 +50,7 @@ async def test_copy_is_detected_and_reconciled(deployment, tmp_path, evidence):
     shutil.copytree(tmp_path / "copy", store_path)
     if evidence != "witness":
         get_witness_path(deployment.configuration, "store-0").unlink()
+        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))  # without the second witness
     operator_runtime = deployment.build_runtime(Role.OPERATOR, **build_clock(1))
     async with serve_account_roles(deployment, [Role.ACCOUNTANT], **build_clock(1)):
         with pytest.raises((UnavailableError, ConflictError), match=f"rolled back.*{evidence}.*dpsplit reconcile"):
@@ -151,8 +152,8 @@ def test_forward_step_of_the_clock_after_a_start_is_a_gap():
 
 
 def test_second_witness_applies_to_no_other_store(tmp_path, monkeypatch):
-    def record_and_read_positions(path):
-        with open_witnesses(path) as witnesses:
+    def record_and_read_positions(path, deployment_id=b"first"):
+        with open_witnesses(path, deployment_id) as witnesses:
             positions = [witness.position for witness in witnesses]
             for witness in witnesses:
                 witness.record_position((1, 2))
@@ -167,8 +168,8 @@ def test_second_witness_applies_to_no_other_store(tmp_path, monkeypatch):
     shutil.rmtree(tmp_path / "second")
     for witness_path in (tmp_path / "state/dpsplit/witnesses").iterdir():
         os.utime(witness_path, (0, 0))
-    path.unlink()  # as a reset by release 0.3 does
-    assert record_and_read_positions(path) == [(0, 0), (0, 0)]
+    path.unlink()  # as the `init` of another deployment does
+    assert record_and_read_positions(path, b"second") == [(0, 0), (0, 0)]
     assert len(list((tmp_path / "state/dpsplit/witnesses").iterdir())) == 2
     monkeypatch.setenv("XDG_STATE_HOME", str(path))  # not a directory
     assert record_and_read_positions(path) == [(1, 2)]
@@ -177,10 +178,10 @@ def test_second_witness_applies_to_no_other_store(tmp_path, monkeypatch):
 def test_second_witness_outlasts_a_short_absence_of_its_deployment(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
     (path := tmp_path / "first/data/store.witness").parent.mkdir(parents=True)
-    with open_witnesses(path) as witnesses:
+    with open_witnesses(path, b"first") as witnesses:
         witnesses[1].record_position((1, 2))
     (tmp_path / "first").rename(tmp_path / "second")
-    with open_witnesses(tmp_path / "second/data/store.witness"):
+    with open_witnesses(tmp_path / "second/data/store.witness", b"first"):
         shutil.copytree(tmp_path / "second", tmp_path / "first")
-    with open_witnesses(path) as witnesses:
+    with open_witnesses(path, b"first") as witnesses:
         assert witnesses[1].position == (1, 2)

@@ -84,9 +84,13 @@ def merge_changes(values: Mapping[str, bytes], changes: Iterable[Change]) -> dic
         if not any(key.startswith(records.LOG_PREFIXES) and key in values for key in change.puts)
     ]
     revoked_device_keys = set().union(*(signed.decode_device_keys() for signed in statements))
+    stored_actions = sorted(decode_actions(values).values(), key=lambda action: action.time_s)
+    repeated_actions = [action for change in changes for action in decode_actions(change.puts).values()]
+    revoked_device_keys |= _find_forked_keys(stored_actions, repeated_actions)
+    repeated_ids = {action.action_id for action in repeated_actions}
     profile_actions = {  # by device: the latest change of its profile
         device_id: action
-        for action in sorted(decode_actions(values).values(), key=lambda action: action.time_s)
+        for action in stored_actions
         for device_id, fields in action.changes.items()
         if "profile" in fields
     }
@@ -99,7 +103,7 @@ def merge_changes(values: Mapping[str, bytes], changes: Iterable[Change]) -> dic
                 if is_enrollment:  # by a store that lacked the account; only a raise increases a budget
                     later = replace(later, usage=None, **dict.fromkeys(ledger.PLAN_TOTAL_NAMES, 0))
                 elif actions and change.awaits_confirmation:  # release 0.3 did not log a change of the profile
-                    later = _merge_profile(earlier, later, actions[0], profile_actions)
+                    later = _merge_profile(earlier, later, actions[0], profile_actions, repeated_ids)
                 value = encode_record(_merge_accounts(earlier, later, revoked_device_keys))
             if key.startswith(records.MODEL_ACTION_PREFIX) or not key.startswith("models/"):
                 merged[key] = value
@@ -185,8 +189,36 @@ def _restore_account(
     )
 
 
+def _find_forked_keys(stored_actions: list[OperatorAction], repeated_actions: list[OperatorAction]) -> set[bytes]:
+    """Return the new keys of repeated replacements that have not seen a possibly later revocation of their device.
+
+    After a rollback that has lost a replacement, `revoke` names only the device's earlier key.
+    """
+    revocations: dict[str, OperatorAction] = {}  # by device, unless a replacement has ended it
+    for action in sorted(stored_actions + repeated_actions, key=lambda action: action.time_s):
+        for device_id, fields in action.changes.items():
+            if action.action == "revoke" and fields.get("is_revoked"):
+                revocations[device_id] = action
+            elif action.action == "replace_board" and "is_revoked" in fields:
+                revocations.pop(device_id, None)
+    return {
+        bytes.fromhex(str(fields["key_digest"]))
+        for action in repeated_actions
+        if action.action == "replace_board"
+        for device_id, fields in action.changes.items()
+        if (revocation := revocations.get(device_id))
+        and "key_digest" in fields
+        and "is_revoked" not in fields
+        and revocation.time_s > action.time_s - (0 if revocation.operator == action.operator else CLOCK_MARGIN_S)
+    }
+
+
 def _merge_profile(
-    earlier: Account, later: Account, action: OperatorAction, profile_actions: dict[str, OperatorAction]
+    earlier: Account,
+    later: Account,
+    action: OperatorAction,
+    profile_actions: dict[str, OperatorAction],
+    repeated_ids: Container[str],
 ) -> Account:
     """Return `later` with the profile that applies after `action`, and update `profile_actions`.
 
@@ -197,7 +229,10 @@ def _merge_profile(
         return later
     previous = profile_actions.get(later.device_id)
     margin_s = CLOCK_MARGIN_S if previous and previous.operator != action.operator else 0
-    is_later = previous is None or action.time_s >= previous.time_s + margin_s
+    follows_in_log = (
+        previous is not None and previous.operator == action.operator and previous.action_id in repeated_ids
+    )
+    is_later = previous is None or follows_in_log or action.time_s >= previous.time_s + margin_s
     is_change, profile = "profile" in action.changes.get(later.device_id, {}), earlier.usage.profile
     if is_change and is_later:
         profile, profile_actions[later.device_id] = later.usage.profile, action
@@ -218,7 +253,7 @@ def _merge_accounts(earlier: Account, later: Account, revoked_device_keys: Conta
         usage=later.usage or earlier.usage,
         frozen=max(frozen_ledgers, key=lambda item: (item.feature_budget, item.feature_spend), default=None),
         key_digest=key_digest,
-        is_revoked=key_digest in revoked_device_keys,
+        is_revoked=key_digest in revoked_device_keys or (earlier.is_revoked and key_digest == earlier.key_digest),
         frame_limits={**earlier.frame_limits, **later.frame_limits},
         weakest_settings=ledger.merge_weakest_settings(earlier.weakest_settings, later.weakest_settings),
         has_unreported_runs=earlier.has_unreported_runs or later.has_unreported_runs,

@@ -1,5 +1,6 @@
 """Everything that a restore reads and checks before it changes any store."""
 
+import heapq
 import itertools
 import math
 import time
@@ -105,7 +106,9 @@ def plan_restore(runtime: Runtime, path: Path, options: RestoreOptions) -> Resto
     def is_recent(time_s: float) -> bool:
         return any(start_s <= time_s <= end_s + CLOCK_MARGIN_S for start_s, end_s in intervals)
 
-    possible_changes = [change for item in log_paths for change in read_lost_changes(item, lost_keys, is_recent)]
+    # Unlike a sort, the merge keeps the order of each log's lines if its clock has stepped back.
+    logs = (read_lost_changes(item, lost_keys, is_recent) for item in log_paths)
+    possible_changes = list(heapq.merge(*logs, key=lambda change: change.time_s))
     changes, unconfirmed_actions = select_changes(possible_changes, committed_keys, values, actions.values())
     _check_stop_time(
         options, [change for change in changes if not lost_keys.isdisjoint(change.puts)], runtime.get_wall_time_s()
@@ -133,7 +136,7 @@ def plan_restore(runtime: Runtime, path: Path, options: RestoreOptions) -> Resto
         copied_page_indexes=copied_page_indexes,
         earlier_intervals=earlier_intervals,
         change_log_paths=log_paths,
-        changes=sorted(changes, key=lambda change: change.time_s),
+        changes=changes,
         possible_changes=possible_changes,
         unconfirmed_actions=unconfirmed_actions,
         restore_times_s=restore_times_s,

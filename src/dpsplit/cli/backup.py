@@ -176,9 +176,15 @@ def _check_store_is_local(runtime: OperatorRuntime) -> None:
     from dpsplit.administration.statement_publisher import read_initial_addresses
     from dpsplit.configuration.endpoints import LOOPBACK_HOST
     from dpsplit.protocol.identity import Role
+    from dpsplit.store.rollback import get_witness_path
 
     statement = runtime.fleet.statement  # the first one copies the operator's file, with any forwarded port
-    initial_servers = (server for server in read_initial_addresses(runtime) if server not in statement.retired_servers)
+    initial_servers = (
+        server
+        for server in read_initial_addresses(runtime)
+        if server not in statement.retired_servers
+        and not get_witness_path(runtime.configuration, server.name).exists()  # such a member has run here
+    )
     for server in *statement.servers, *initial_servers:
         if server.role is Role.STORE and server.host != LOOPBACK_HOST:
             raise DpsplitError(

@@ -4,7 +4,6 @@ import contextlib
 import hashlib
 import logging
 import os
-import secrets
 import struct
 import time
 from collections.abc import Iterator
@@ -21,7 +20,7 @@ _MAX_GAP_COUNT = 256
 _MAX_HEARTBEAT_DISTANCE_S = 30
 _WITNESS_FORMAT_VERSION = 1
 _WITNESS_STRUCT = struct.Struct("<QQQ")  # format version, restore version, revision
-_WITNESS_ID_BYTES, _MAX_TRAILER_BYTES = 16, 4096
+_MAX_TRAILER_BYTES = 4096
 _MIN_ORPHAN_AGE_S = 30 * 86_400  # a deployment directory may be renamed or unmounted for a while
 
 _logger = logging.getLogger(__name__)
@@ -84,19 +83,18 @@ class Witness:
 
 
 @contextlib.contextmanager
-def open_witnesses(path: Path) -> Iterator[list[Witness]]:
+def open_witnesses(path: Path, deployment_id: bytes) -> Iterator[list[Witness]]:
     """Yield the witness at `path` and, if this user has a writable state directory, a second one there.
 
-    The second outlasts a rollback of the whole deployment directory. Its name derives from `path` and from a random
-    identifier in the first, so it applies neither to a copy at another path nor to another store at this one.
+    The second outlasts a rollback of the whole deployment directory. Its name derives from `path` and
+    `deployment_id`, so it applies neither to a copy at another path nor to another deployment at this one.
     """
     with contextlib.ExitStack() as stack:
         witnesses = [stack.enter_context(contextlib.closing(Witness(path)))]
         try:
-            identifier = witnesses[0].initialize_trailer(secrets.token_bytes(_WITNESS_ID_BYTES))
             encoded_path, directory = os.fsencode(path.resolve()), get_state_directory() / "witnesses"
             create_private_directory(directory)
-            second_path = directory / hashlib.sha256(identifier + encoded_path).hexdigest()[:32]
+            second_path = directory / hashlib.sha256(deployment_id + encoded_path).hexdigest()[:32]
             witnesses.append(stack.enter_context(contextlib.closing(Witness(second_path))))
             witnesses[1].initialize_trailer(encoded_path)
             _delete_orphaned_witnesses(directory)
@@ -106,7 +104,7 @@ def open_witnesses(path: Path) -> Iterator[list[Witness]]:
 
 
 def clear_witness(path: Path) -> None:
-    """Prepare for a restore. The identifier stays, so that the second witness exposes a copy from before it."""
+    """Prepare for a restore. The second witness stays, and exposes a copy from before it."""
     if not path.exists():
         return
     try:

@@ -95,7 +95,8 @@ def _list_state_paths(directory: Path) -> list[Path]:
 
 async def _run_sqlite_server(runtime: Runtime) -> None:
     async with contextlib.aclosing(SqliteBackend(runtime.data_directory / DATABASE_FILE_NAME)) as backend:
-        with open_witnesses(get_witness_path(runtime.configuration, runtime.name)) as witnesses:
+        witness_path = get_witness_path(runtime.configuration, runtime.name)
+        with open_witnesses(witness_path, runtime.credentials.trust.deployment_id) as witnesses:
             service = StoreService(backend, runtime, witnesses)
             await service.check_witness()
             async with serve_methods(runtime, service.handlers, check_health=service.check_health):
