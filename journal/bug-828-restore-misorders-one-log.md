@@ -6,6 +6,6 @@
 
 **Fix.** The logs are merged, which keeps each one's order, and a later line of a log replaces an earlier one's profile.
 
-The tester also had two operators set `strict` and then `balanced` within 60 s, which gives `strict`. Their clocks may differ by that much, so the order is unknown. The stricter profile stays, and the manual states that rule.
+**Open.** The tester also had two operators set `strict` and then `balanced` within 60 s, which gives `strict`. Their clocks may differ by that much, so the order is unknown. The stricter profile stays, and the manual states that rule. An expected failure shows it. Left to try: the restore could name such cameras.
 
 **Test.** `test_restore_keeps_the_order_of_one_log_after_a_clock_correction` in `tests/administration/test_logged_changes.py` fails without the fix. The tester's script passes.

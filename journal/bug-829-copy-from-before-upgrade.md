@@ -6,6 +6,6 @@
 
 **Fix.** It is named by the deployment's identifier, which every release's credentials have.
 
-**Cost.** By reading, a restore by an earlier release that follows one by this release can have a lower number. The next upgrade then closes the store until `dpsplit reconcile`.
+**Cost.** [Bug 832](bug-832-witness-closes-restored-store.md).
 
 **Test.** `test_copy_of_the_data_directory_from_before_the_upgrade_is_detected` in `tests/administration/test_restore_bounds.py` fails without the fix. `test_copy_is_detected_and_reconciled` now removes the second witness with the first, where it tests other evidence. The tester's script passes.

@@ -39,9 +39,11 @@ from dpsplit.protocol.budget_messages import (
     CloseIncarnationRequest,
     OpenIncarnationRequest,
 )
+from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.store.backend import TARGET_BATCH_BYTES
-from dpsplit.store.interface import MAX_VALUE_BYTES
+from dpsplit.store.interface import MAX_VALUE_BYTES, MIN_VERSION_KEY, Transaction
+from dpsplit.store.rollback import get_witness_path
 from dpsplit.store.server import reset_store, run_store
 from dpsplit.transport.runtime import Runtime
 from tests.support.accountant import SMALL_PLAN, DeviceRun, LinkedRun, enroll_devices, open_operator
@@ -490,3 +492,21 @@ async def test_copy_of_the_data_directory_from_before_the_upgrade_is_detected(de
     async with serve_store(deployment):
         with pytest.raises(ConflictError, match="rolled back"):
             await read_account(deployment)
+
+
+@pytest.mark.xfail(reason="bug 832: the second witness closes a store that release 0.3 restored", raises=OpenBugError)
+async def test_store_serves_after_a_restore_with_the_small_number_of_an_earlier_release(
+    deployment, backup_path, tmp_path, monkeypatch
+):
+    await replace_store(deployment, backup_path)
+    with monkeypatch.context() as patch:  # release 0.3 knows no second witness, and skips few numbers
+        patch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+        await replace_store(deployment, backup_path)
+        async with serve_store(deployment), open_operator(deployment) as operator:
+            await operator.store.commit_transaction(Transaction({}, {MIN_VERSION_KEY: encode_message(2)}))
+    get_witness_path(deployment.configuration, "store-0").unlink()
+    async with serve_store(deployment):
+        [result] = await asyncio.gather(read_account(deployment), return_exceptions=True)
+    assert not isinstance(result, Exception) or "dpsplit/witnesses" in str(result)
+    with expect_open_bug():
+        assert not isinstance(result, Exception)
