@@ -8,6 +8,6 @@
 
 **Cost.** Two optional message fields.
 
-**Test.** The case of a full disk in `test_a_grant_is_abandoned_only_if_neither_its_edge_nor_its_publisher_has_it`, in `tests/feed/test_peer_grants.py`.
+**Test.** The case of a full disk in `test_a_grant_is_abandoned_only_if_neither_its_edge_nor_its_publisher_has_it`, in `tests/feed/test_peer_grants.py`. On the source before the fix, whose `record_peer_queue` was given an ignored third parameter, that case failed its assertion and the other seven passed.
 
-**Not followed.** The tester read two further leads, each of which needs a bad sector and another fault. A grant in a permanent gap widens the range that an edge lists, so an outage of both the edge and the publisher could repeat all events since. An edge ends the transfer of a report that it cannot read, although a relay may hold it.
+**Leads.** The tester read two further leads, each of which needs a bad sector and another fault. A grant in a permanent gap widens the range that an edge lists, so an outage of both the edge and the publisher could repeat all events since. An edge ends the transfer of a report that it cannot read, although a relay may hold it. They became [bug 973](bug-973-grant-in-gap-widens-range.md) and [bug 974](bug-974-unreadable-transfer-not-published.md).

@@ -5,7 +5,10 @@ import contextlib
 import shutil
 
 import pytest
+from msgspec import structs
 
+from dpsplit.edge.reporting.publication_rights import PublicationRights
+from dpsplit.edge.reporting.report_log import ReportLog
 from dpsplit.edge.reporting.report_outbox import ReportOutbox
 from dpsplit.feed.server import run_feed_service
 from dpsplit.launcher.local_configuration import generate_free_ports
@@ -14,6 +17,7 @@ from dpsplit.protocol.identity import Role
 from dpsplit.transport.rpc_client import retry_unavailable
 from tests.edge.test_report_disk_faults import add_reports
 from tests.feed.test_crossing_events import count_events, read_granted_numbers
+from tests.feed.test_late_reports import add_crossing_reports, build_request, fail_positions
 from tests.feed.test_lost_disks import SERVICE_NAMES, count_crossings_at, count_walk
 from tests.feed.test_state import Edge, open_service
 from tests.support.broker import requires_mosquitto, serve_broker, subscribe_to_topic
@@ -90,6 +94,38 @@ async def test_an_edge_lists_the_grants_of_other_publishers_until_they_are_publi
             assert (await outbox.read_reports(own_request)).peer_grants == []
             response = await outbox.read_reports(request)
             assert (response.peer_grants, response.last_numbers) == (expected_grants, {run_id: 3})
+
+
+@pytest.mark.parametrize("gap_numbers", [[2], [2, 3, 9]])
+def test_a_grant_in_a_gap_makes_no_peer_repeat_the_published_reports_after_it(service, gap_numbers):
+    reports, rights = add_crossing_reports(service, 20), PublicationRights()
+    service.store_reports([report for report in reports if report.number not in gap_numbers])
+    rights.restore_grants({(1, number): 7 for number in range(1, 21)})
+    rights.record_poll(structs.replace(build_request(service, 7), unpublished_numbers={1: 19}))
+    with service.state.run_transaction():
+        for grant in rights.list_peer_grants(8):
+            service.state.queue_granted_reports(grant)
+    assert list_queued_numbers(service) == [19, 20]
+
+
+@pytest.mark.parametrize(("has_relay", "expected_numbers"), [(True, [1, 2, 3]), (False, [1, 3])])
+async def test_the_transfer_of_an_unreadable_report_publishes_its_copy_in_the_relay(
+    service, tmp_path, monkeypatch, has_relay, expected_numbers
+):
+    service.state.has_peers = has_relay
+    service.store_reports(reports := add_crossing_reports(service, 3))
+    with contextlib.closing(ReportLog(tmp_path)) as log:
+        log.write_changes(reports, b"", {}, owners={(1, number): -1 for number in (1, 2, 3)})
+    fail_positions(monkeypatch, {2})
+    with contextlib.closing(ReportOutbox(tmp_path)) as outbox:
+        await outbox.read_saved_state()
+        for _ in range(3):  # the service receives only the last response
+            response = await outbox.read_reports(build_request(service))
+        service.store_reports(response.transferred_reports)
+        assert list_queued_numbers(service) == expected_numbers and service.query_gate().values == [3]
+        keys = [(report.run_id, report.number) for report in response.transferred_reports]
+        response = await outbox.read_reports(structs.replace(build_request(service), transferred_keys=keys))
+        assert response.transferred_reports == response.peer_grants == []
 
 
 @requires_mosquitto

@@ -134,6 +134,7 @@ class FeedState:
                 self.counts.add_tail(edge_name, reports)
             else:
                 self._track_relayed_runs(reports)
+                self._read_missing_contents(reports)
             queue_events = functools.partial(self._queue_events, edge_name)
             results.append(
                 [] if isinstance(reports, bytes) else self.counts.add_reports(edge_name, reports, queue_events)
@@ -238,6 +239,14 @@ class FeedState:
             for report in run_reports:
                 may_be_lost = 0 < edge_number < report.number <= edge_number + _MAX_LOST_GRANT_COUNT
                 report.should_publish &= may_be_lost or report.publisher_id != 0
+
+    def _read_missing_contents(self, reports: list[NumberedReport]) -> None:
+        """An edge transfers a report that it cannot read without `content`. The relay may still have that."""
+        for report in reports:
+            if report.should_publish and not report.content:
+                grant = GrantRange(0, report.run_id, report.number, report.number)
+                for _, relayed_report in self.relayed_reports.read_granted_reports(grant):
+                    report.content = relayed_report.content
 
     def _queue_events(self, edge_name: str, stored: StoredReport) -> None:
         source, crossing_count, now_s = stored.source, len(stored.report.crossings), self.get_time_s()

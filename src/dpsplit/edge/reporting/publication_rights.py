@@ -1,11 +1,12 @@
 """Which feed service publishes the crossings of each of an edge's reports. No I/O."""
 
 import bisect
+import itertools
 import math
 import time
 from collections.abc import Iterable, Mapping
 
-from dpsplit.protocol.count_messages import GrantRange, NumberedReport, ReadReportsRequest, ReportKey
+from dpsplit.protocol.count_messages import GrantRange, NumberedReport, NumberRange, ReadReportsRequest, ReportKey
 
 _READY_DURATION_S = 2  # after a poll
 _PUBLISHER_TIMEOUT_S = 60  # without a poll, after which a ready publisher takes over the grants
@@ -24,6 +25,7 @@ class PublicationRights:
         self._grants: dict[tuple[int, int], list[int]] = {}  # sorted numbers, by owner and run
         self._polled_at_s: dict[int, float] = {}  # by publisher
         self._ready_since_s: dict[int, float] = {}  # by publisher whose last poll was ready
+        self._gaps: dict[int, Mapping[int, list[NumberRange]]] = {}  # by publisher and run, as of its last poll
         self.unsaved_owners: dict[ReportKey, int] = {}  # 0 ends a grant
 
     def restore_grants(self, owners: Mapping[ReportKey, int]) -> None:
@@ -39,9 +41,9 @@ class PublicationRights:
         if not is_ready or now_s > self._polled_at_s.get(publisher_id, now_s) + _MAX_POLL_INTERVAL_S:
             self._ready_since_s.pop(publisher_id, None)
         ready_since_s = self._ready_since_s.setdefault(publisher_id, now_s) if is_ready else now_s
-        self._polled_at_s[publisher_id] = now_s
-        for key in request.transferred_keys:
-            self.end_transfer(publisher_id, key, is_queued=True)
+        self._polled_at_s[publisher_id], self._gaps[publisher_id] = now_s, request.gaps
+        for run_id, number in request.transferred_keys:
+            self._move_grants(-publisher_id, run_id, number, number + 1, new_owner=publisher_id)
         for owner, run_id in list(self._grants):
             if owner == publisher_id:
                 unstored_number = stored_numbers.get(run_id, 0) + 1
@@ -92,20 +94,21 @@ class PublicationRights:
         return keys
 
     def list_peer_grants(self, publisher_id: int) -> list[GrantRange]:
-        return [
-            GrantRange(abs(owner), run_id, numbers[0], numbers[-1])
-            for (owner, run_id), numbers in self._grants.items()
-            if owner != publisher_id
-        ]
+        """A grant in a gap can last for hours, so it has its own range, without the published reports around it."""
+        grants = []
+        for (owner, run_id), numbers in self._grants.items():
+            if owner != publisher_id:
+                indexes = {0, len(numbers)}
+                for gaps in self._gaps.values():
+                    for first_number, last_number in gaps.get(run_id, ()):
+                        indexes |= {bisect.bisect_left(numbers, first_number), bisect.bisect(numbers, last_number)}
+                for start_index, end_index in itertools.pairwise(sorted(indexes)):
+                    grants.append(GrantRange(abs(owner), run_id, numbers[start_index], numbers[end_index - 1]))
+        return grants
 
     def get_granted_numbers(self) -> Mapping[int, int]:
         """Return the last number of each run that this process has granted."""
         return self._granted_numbers
-
-    def end_transfer(self, publisher_id: int, key: ReportKey, *, is_queued: bool) -> None:
-        """Without `is_queued`, the edge no longer has the report."""
-        run_id, number = key
-        self._move_grants(-publisher_id, run_id, number, number + 1, new_owner=publisher_id if is_queued else 0)
 
     def _move_grants(self, owner: int, run_id: int, start_number: int, end_number: float, *, new_owner: int) -> None:
         numbers = self._grants.get((owner, run_id), [])

@@ -170,11 +170,9 @@ class ReportLog:
         offers, self._offers = self._offers, []
         return offers
 
-    def read_listed_reports(
-        self, keys: Iterable[ReportKey], target_size_bytes: int
-    ) -> tuple[list[NumberedReport], list[ReportKey]]:
-        """Return the first reports of `keys`, with `should_publish`, and the keys among them that are gone."""
-        reports, lost_keys, size_bytes = [], [], 0
+    def read_listed_reports(self, keys: Iterable[ReportKey], target_size_bytes: int) -> list[NumberedReport]:
+        """Return the first reports of `keys`, with `should_publish`. A deleted or skipped one has no content."""
+        reports, size_bytes = [], 0
         for run_id, number in keys:
             if size_bytes >= target_size_bytes:
                 break
@@ -183,12 +181,10 @@ class ReportLog:
                 contextlib.closing(self._select_reports(run_id, number - 1)) as rows,
             ):
                 _, found_number, content = next(rows, (0, 0, b""))
-            if found_number == number and content:
-                reports.append(NumberedReport(run_id, number, content, should_publish=True))
-                size_bytes += len(content)
-            else:
-                lost_keys.append((run_id, number))
-        return reports, lost_keys
+            content = content if found_number == number else b""
+            reports.append(NumberedReport(run_id, number, content, should_publish=True))
+            size_bytes += len(content)
+        return reports
 
     def take_saved_owners(self) -> dict[ReportKey, int]:
         """Return the previous process's grants, once. This reads no file, so any thread may call it."""

@@ -22,7 +22,6 @@ from dpsplit.protocol.count_messages import (
     NumberedReport,
     ReadReportsRequest,
     ReadReportsResponse,
-    ReportKey,
     compress_report,
 )
 
@@ -90,12 +89,10 @@ class ReportOutbox:
         if self._is_closed:
             raise UnavailableError("the edge is stopping")
 
-        lost_keys: list[ReportKey] = []
-
         def read_log(log: ReportLog) -> ReadReportsResponse:
             response = log.read_reports(request, publisher_id)
             self._log_offers.append((publisher_id, log.take_offers()))
-            response.transferred_reports, lost_keys[:] = log.read_listed_reports(keys, request.target_size_bytes)
+            response.transferred_reports = log.read_listed_reports(keys, request.target_size_bytes)
             return response
 
         self._rights.record_poll(request)
@@ -121,8 +118,6 @@ class ReportOutbox:
             response.first_unread_minute = min(
                 [response.first_unread_minute, *map(find_first_minute, unwritten_reports)]
             )
-        for key in lost_keys:
-            self._rights.end_transfer(request.publisher_id, key, is_queued=False)
         self._rights.mark_rights(request, [*response.reports, *response.late_reports])
         response.peer_grants = self._rights.list_peer_grants(request.publisher_id)
         granted_numbers = [(grant.run_id, grant.last_number) for grant in response.peer_grants]
