@@ -56,6 +56,30 @@ async def test_a_late_liveness_report_replaces_no_newer_state(room):
     assert (await room.fetch_camera()).last_release_at_s == time_s
 
 
+@pytest.mark.parametrize(
+    ("reports", "expected_restart_count"),
+    [
+        ([(1, 100, True), (2, 0.01, True), (1, 100.001, False), (2, 0.2, True)], 1),
+        ([(2, 0.1, True), (1, 100, True), (2, 0.2, True)], None),  # a late first report must not exclude run 2
+        ([(2, 0, True), (1, 0, True), (2, 0, True)], None),  # an edge of release 0.3 states no `uptime_s`
+    ],
+)
+async def test_a_late_liveness_report_of_an_earlier_run_records_no_restart(room, reports, expected_restart_count):
+    edge, results = room.build_runtime(Role.EDGE, "edge-0"), []
+    for run_id, uptime_s, _ in reports:
+        await asyncio.sleep(0.05)
+        report = LivenessReport(run_id, time.time(), time.time(), None, [], [], uptime_s=uptime_s)
+        try:
+            await edge.client.call_method(room.configuration.feed_services[0], REPORT_LIVENESS, report, timeout_s=30)
+            results.append(True)
+        except UnavailableError:
+            results.append(False)
+    if expected_restart_count is not None:
+        incidents = await room.call_method(messages.LIST_INCIDENTS, messages.IncidentsRequest())
+        assert sum((item.name, item.kind) == ("edge-0", "restart") for item in incidents) == expected_restart_count
+    assert results == [is_accepted for _, _, is_accepted in reports]
+
+
 async def test_unread_reports_arrive_after_later_ones_that_an_edge_served_from_memory(room):
     async with room.run_scripted_edge() as worker:
         worker.add_frames(2 * WALK)

@@ -1,6 +1,7 @@
 """The feed service: it stores the edges' reports, publishes crossings, and answers the control room."""
 
 import asyncio
+import collections
 import contextlib
 import gc
 import itertools
@@ -32,6 +33,7 @@ from dpsplit.feed.crossing_publisher import CrossingPublisher
 from dpsplit.feed.events import CrossingsStored
 from dpsplit.feed.incidents import IncidentLog
 from dpsplit.feed.live_frames import LiveFrames
+from dpsplit.feed.liveness_order import LivenessOrder
 from dpsplit.feed.metrics import FleetCollector
 from dpsplit.feed.peer_clocks import READ_CLOCK, follow_peer_clocks
 from dpsplit.feed.report_queue import ReportQueue
@@ -110,7 +112,7 @@ class _FeedService:
         self._moved_ids = self._table.list_moved_devices()
         self._current_edge_names: set[str] = set()  # the edges for which `_moved_ids` is complete
         self._edge_run_ids: dict[str, int] = {}
-        self._edge_uptimes_s: dict[str, tuple[int, float]] = {}  # the run and `uptime_s` of each edge's latest report
+        self._liveness_orders = collections.defaultdict[str, LivenessOrder](LivenessOrder)  # by edge
         self._query_slots = asyncio.Semaphore(_MAX_CONCURRENT_QUERY_COUNT)
         self._registry, self._collector = prometheus_client.CollectorRegistry(), FleetCollector()
         self._registry.register(self._collector)
@@ -205,10 +207,7 @@ class _FeedService:
 
     async def _report_liveness(self, caller: Identity, report: LivenessReport) -> LivenessResponse:
         self._thread.check_progress()
-        run_id, uptime_s = self._edge_uptimes_s.get(caller.name, (report.run_id, 0.0))
-        if run_id == report.run_id and report.uptime_s < uptime_s:  # the edge has abandoned this call
-            raise UnavailableError(f"a report with uptime_s {report.uptime_s:.1f} follows one with {uptime_s:.1f}")
-        self._edge_uptimes_s[caller.name] = report.run_id, report.uptime_s
+        self._liveness_orders[caller.name].accept_report(report.run_id, report.uptime_s, time.monotonic())
         self._camera_copies.record_report(caller.name)
         self._clock.add_vote(caller.name, report.wall_time_s, report.feed_time_s)
         time_s, monotonic_time_s = self._clock.get_time_s(), time.monotonic()
