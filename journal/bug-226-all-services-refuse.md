@@ -38,6 +38,6 @@ On real processes, two edges held 14,320 reports of ten hours, padded to 50 kB, 
 
 **Cost.** An edge decodes each report once, and writes one row of an optional table with it. Two optional message fields.
 
-**Tests.** `tests/feed/test_backlog_queries.py`.
+**Tests.** `tests/feed/test_backlog_queries.py`. On the source before the third version, 7 of its 8 cases failed. Three showed the bug: the service still refused after 30 s. Four only lacked the new field or table. The case `early_report`, which requires a refusal, passed.
 
 No fix is left to try for queries that reach the present, since answering them would break F2.
