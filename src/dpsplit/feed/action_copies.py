@@ -21,7 +21,7 @@ class ActionCopies:
     def __init__(self, store: Store, thread: StateThread, service_name: str) -> None:
         self._store, self._thread, self._service_name = store, thread, service_name
         self._after_key = ""
-        self._last_saved_key = ""
+        self._probe_keys: set[str] = set()  # the highest and the newest saved key, which differ after a step back
 
     async def run_forever(self, get_change_count: Callable[[], int]) -> NoReturn:
         """`get_change_count` rises after each change of the store's setups, which a restore is too."""
@@ -36,25 +36,30 @@ class ActionCopies:
 
     async def _restore_lost_actions(self) -> None:
         """At the service's start, the first read of the setups does this."""
-        if self._last_saved_key and not await self._store.get_entry(self._last_saved_key):
+        if not all([await self._store.get_entry(key) for key in self._probe_keys]):
             state, query = self._thread.state, "SELECT key, value FROM store_entries WHERE key GLOB ? || '*'"
             copies = await self._thread.run_function(lambda: dict(state.connection.execute(query, [ACTION_PREFIX])))
             entries = await self._store.scan_prefix(ACTION_PREFIX)
             await restore_entries(self._store, copies, entries, self._service_name, state.get_time_s())
 
     async def _save_new_actions(self) -> None:
-        started_at_s, is_last = self._thread.state.get_time_s(), False
+        start_key, is_last = build_time_key(max(0, self._thread.state.get_time_s() - _MAX_COMMIT_DELAY_S)), False
+        self._after_key = min(self._after_key, start_key)  # the clock may have stepped back
         while not is_last:
             entries, is_last = await self._store.read_page(ACTION_PREFIX, self._after_key)
             if rows := [(key, entry.value) for key, entry in entries.items() if _is_layout_action(key, entry.value)]:
-                await self._save_rows(rows)
+                await self._save_rows(sorted(rows, key=lambda row: entries[row[0]].revision))
             self._after_key = next(reversed(entries), self._after_key)
-        self._after_key = build_time_key(max(0, started_at_s - _MAX_COMMIT_DELAY_S))
+        self._after_key = start_key
 
     async def _save_rows(self, rows: list[tuple[str, bytes]]) -> None:
-        state, statement = self._thread.state, "INSERT OR IGNORE INTO store_entries VALUES (?, ?)"
-        await self._thread.run_transaction(lambda _: state.connection.executemany(statement, rows).close())
-        self._last_saved_key = rows[-1][0]
+        def save_rows(_: float) -> list[str]:
+            connection = self._thread.state.connection
+            connection.executemany("INSERT OR IGNORE INTO store_entries VALUES (?, ?)", rows)
+            query = "SELECT key FROM store_entries WHERE key GLOB ? || '*' ORDER BY rowid DESC LIMIT 1"
+            return [key for (key,) in connection.execute(query, [ACTION_PREFIX])]
+
+        self._probe_keys = {max(rows)[0], *await self._thread.run_transaction(save_rows)}
 
 
 def _is_layout_action(key: str, content: bytes) -> bool:
