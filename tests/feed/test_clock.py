@@ -1,6 +1,12 @@
 import pytest
 
 from dpsplit.feed.clock import ClockState, FeedClock
+from dpsplit.feed.server import run_feed_service
+from dpsplit.protocol.identity import Role
+from tests.feed.test_lost_disks import count_walk
+from tests.support.control_room import run_in_background
+from tests.support.deployment import wait_until
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 YEAR_S = 365 * 86400
 
@@ -135,6 +141,61 @@ def test_the_outage_of_a_right_clock_does_not_break_a_tie(absent_name):
             clock.add_peer_vote("peer", ClockState(true_time_s, true_time_s, time_s), wins_tie=True)
         clock.update_time()
         assert clock.get_time_s() == true_time_s
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_edges_that_are_no_longer_configured_lose_their_votes(is_restarted):
+    time_s, removed_names = 0, ["edge-1", "edge-2"]
+    clock = FeedClock(lambda: 1e9 + time_s, lambda: time_s, is_configured=lambda _, name: name not in removed_names)
+    if is_restarted:
+        clock.expect_votes(dict.fromkeys(removed_names, 1e9), {})
+    for time_s in range(150):
+        for name in removed_names if time_s < 100 and not is_restarted else []:
+            clock.add_vote(name, 1e9 + time_s + 300, 1e9 + time_s + 300)
+        clock.add_vote("edge-0", 1e9 + time_s, 1e9 + time_s + 300)
+        clock.update_time()
+        assert time_s > (20 if is_restarted else 100) or clock.get_time_s() == 1e9 + time_s + 300
+    assert clock.get_time_s() == 1e9 + time_s
+
+
+def run_restarted_clock(edge_seen_at_s, peer_seen_at_s, *, edge_errors_s=(0, 300), **options):
+    """Return the last error of a service whose own clock is 300 s fast, and whose edges continue the right time."""
+    time_s = 0
+    clock = FeedClock(lambda: 1e9 + time_s + 300, lambda: time_s, **options)
+    clock.expect_votes(edge_seen_at_s, peer_seen_at_s)
+    for time_s in range(100):
+        for index, error_s in enumerate(edge_errors_s):
+            clock.add_vote(f"edge-{index}", 1e9 + time_s + error_s, 1e9 + time_s)
+        clock.update_time()
+        assert time_s > 20 or clock.get_time_s() == 1e9 + time_s
+    return clock.get_time_s() - 1e9 - time_s
+
+
+def test_a_service_that_restarts_in_the_outage_of_a_right_clock_keeps_the_time_of_a_tie():
+    edge_seen_at_s = {"edge-0": 1e9, "edge-1": 1e9}
+    assert run_restarted_clock(edge_seen_at_s, {"peer": 1e9}) == 0
+    assert run_restarted_clock(edge_seen_at_s | {"edge-2": 1e9}, {}) == 0
+    assert run_restarted_clock(edge_seen_at_s, {"peer": 1e9 - 86400}) == 300
+    assert run_restarted_clock(edge_seen_at_s, {"peer": 1e9}, edge_errors_s=(300, 300)) == 300
+
+
+async def test_a_service_that_restarts_expects_the_votes_of_the_edges_that_it_has_seen(room, monkeypatch):
+    async with room.run_scripted_edge() as worker:
+        await count_walk(room, worker)
+    await room.kill_server()
+    names = []
+    monkeypatch.setattr(FeedClock, "expect_votes", lambda _, *times_s: names.extend(map(list, times_s)))
+    async with run_in_background(run_feed_service(room.build_runtime(Role.FEED))):
+        await wait_until(lambda: names)
+    assert names == [["edge-0"], []]
+
+
+@pytest.mark.xfail(reason="bug 807: an absent server has no vote if it is unknown or unconfigured", raises=OpenBugError)
+@pytest.mark.parametrize("edge_seen_at_s", [{}, {"edge-2": 1e9}], ids=["new_disk", "announced_edge"])
+def test_the_outage_of_an_unknown_or_unconfigured_right_clock_does_not_break_a_tie(edge_seen_at_s):
+    error_s = run_restarted_clock(edge_seen_at_s, {}, is_configured=lambda _, name: name != "edge-2")
+    with expect_open_bug():
+        assert error_s == 0
 
 
 def test_a_service_names_the_edge_that_follows_the_other_time_of_an_unreachable_peer():

@@ -3,12 +3,13 @@
 import math
 import statistics
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 from msgspec import Struct
 
 from dpsplit.protocol.feed_messages import Duration, UnixTime
+from dpsplit.protocol.identity import Role
 
 _VOTE_LIFETIME_S = 10
 _ABSENT_VOTE_LIFETIME_S = 86400  # in the median, so that an outage gives no wrong clock a majority
@@ -39,8 +40,14 @@ class FeedClock:
     """Follows the median wall clock of the feed services and the edges. It takes a step only once that has lasted."""
 
     def __init__(
-        self, get_wall_time_s: Callable[[], float], get_monotonic_time_s: Callable[[], float] = time.monotonic
+        self,
+        get_wall_time_s: Callable[[], float],
+        get_monotonic_time_s: Callable[[], float] = time.monotonic,
+        *,
+        is_configured: Callable[[Role, str], bool] = lambda role, name: True,
     ) -> None:
+        """An absent server votes only while `is_configured` returns True for its role and name."""
+        self._is_configured = is_configured
         self._get_wall_time_s, self._get_monotonic_time_s = get_wall_time_s, get_monotonic_time_s
         self._updated_at_s, self._disagreement_s = get_monotonic_time_s(), 0.0
         self._offset_s = get_wall_time_s() - self._updated_at_s
@@ -49,6 +56,8 @@ class FeedClock:
         self._first_vote_at_s, self._resumed_at_s = math.inf, -math.inf
         self._peer_votes: dict[str, _PeerVote] = {}
         self._stepped_at_s = self._updated_at_s
+        self._edge_seen_at_s: Mapping[str, float] = {}
+        self._peer_seen_at_s: Mapping[str, float] = {}
         self._conflicts: dict[str, float] = {}  # by edge: since which monotonic time it has used another feed time
 
     def get_time_s(self) -> float:
@@ -71,6 +80,10 @@ class FeedClock:
             for name, start_s in self._conflicts.items()
             if self._votes[name][0] > max(min_time_s, start_s + _MAX_CONFLICT_DURATION_S)
         ]
+
+    def expect_votes(self, edge_seen_at_s: Mapping[str, float], peer_seen_at_s: Mapping[str, float]) -> None:
+        """Declare the feed time at which each server last answered, before this service's start."""
+        self._edge_seen_at_s, self._peer_seen_at_s = edge_seen_at_s, peer_seen_at_s
 
     def add_peer_vote(self, name: str, state: ClockState, *, wins_tie: bool) -> None:
         """`wins_tie` decides between this service and the peer if their times have about the same age."""
@@ -135,16 +148,33 @@ class FeedClock:
 
     def _list_offsets(self, now_s: float) -> list[float]:
         """Return the offset of this machine's wall clock, and then those of the other servers' last votes."""
-        votes = [*self._votes.values(), *((vote.time_s, vote.wall_offset_s) for vote in self._peer_votes.values())]
-        offsets_s = [offset_s for time_s, offset_s in votes if now_s - time_s < _ABSENT_VOTE_LIFETIME_S]
+        votes = [(Role.EDGE, name, *vote) for name, vote in self._votes.items()]
+        votes += [(Role.FEED, name, vote.time_s, vote.wall_offset_s) for name, vote in self._peer_votes.items()]
+        offsets_s = [
+            offset_s
+            for role, name, time_s, offset_s in votes
+            if now_s - time_s < _VOTE_LIFETIME_S or self._has_absent_vote(role, name, now_s - time_s)
+        ]
         return [self._get_wall_time_s() - now_s, *offsets_s]
+
+    def _count_missing_votes(self) -> int:
+        """Count the servers whose votes the previous process would still have, and this one lacks."""
+        servers = [(Role.EDGE, *item) for item in self._edge_seen_at_s.items() if item[0] not in self._votes]
+        servers += [(Role.FEED, *item) for item in self._peer_seen_at_s.items() if item[0] not in self._peer_votes]
+        return sum(self._has_absent_vote(role, name, abs(self.get_time_s() - time_s)) for role, name, time_s in servers)
+
+    def _has_absent_vote(self, role: Role, name: str, age_s: float) -> bool:
+        return age_s < _ABSENT_VOTE_LIFETIME_S and self._is_configured(role, name)
 
     def _compute_median_offset(self, now_s: float) -> float:
         """The services' oldest time breaks a tie. Votes arrive with a delay, so this machine's replaces a close one.
 
         A service that has lost its edges keeps its time, since they may have outvoted this machine's clock.
+        A missing vote counts for a confirmed time.
         """
         offsets_s = self._list_offsets(now_s)
+        if self._is_confirmed:
+            offsets_s += [self._offset_s] * self._count_missing_votes()
         if self._votes and not self._list_edge_offsets(now_s):
             median_s = self._offset_s
         else:

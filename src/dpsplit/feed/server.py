@@ -80,7 +80,10 @@ _logger = logging.getLogger(__name__)
 
 
 async def run_feed_service(runtime: Runtime) -> None:
-    endpoint, clock = runtime.endpoint, FeedClock(runtime.get_wall_time_s)
+    def is_configured(role: Role, name: str) -> bool:
+        return any(item.name == name for item in runtime.fleet.get_endpoints(role))
+
+    endpoint, clock = runtime.endpoint, FeedClock(runtime.get_wall_time_s, is_configured=is_configured)
     assert isinstance(endpoint, FeedServiceEndpoint)
     sys.setswitchinterval(_THREAD_SWITCH_INTERVAL_S)
     gc.set_threshold(_GC_THRESHOLD_OBJECT_COUNT)
@@ -88,6 +91,9 @@ async def run_feed_service(runtime: Runtime) -> None:
         stack.enter_context(database.reserve_start_space(runtime.data_directory))
         connection = stack.enter_context(database.open_writer(runtime.data_directory / database.FILE_NAME))
         state = FeedState(connection, endpoint.retention_days, clock.get_time_s)
+        with contextlib.suppress(DpsplitError), database.run_transaction(connection):  # later polls report damage
+            read_times = state.incidents.read_answer_times
+            clock.expect_votes(read_times(Role.EDGE), read_times(Role.FEED, runtime.name))
         thread = StateThread(state, stack.enter_context(ThreadPoolExecutor(1)))
         async with connect_store(runtime) as store:
             await _FeedService(runtime, thread, clock, store).serve_forever()
