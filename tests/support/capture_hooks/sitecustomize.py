@@ -13,7 +13,7 @@ from dpsplit.simulation import recorder
 from dpsplit.simulation.precomputed import PrecomputedDevice
 from dpsplit.transport import datagram_server
 from dpsplit.transport.credentials import Credentials
-from dpsplit.transport.rpc_client import _Call
+from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S, _Call
 
 _build_context, _submit_frame = Credentials.build_context, PrecomputedDevice.submit_frame
 _generate_ephemeral_key = datagram_server.generate_ephemeral_key
@@ -42,7 +42,9 @@ def submit_frame(device, frame):
 
     async def post_pixels():
         try:
-            await runtime.client._post_request(edge, messages.GET_MODEL, frame.pixels[:2].tobytes(), _Call(False))
+            await runtime.client._post_request(
+                edge, messages.GET_MODEL, frame.pixels[:2].tobytes(), _Call(False, DEFAULT_TIMEOUT_S)
+            )
         except (DpsplitError, OSError, aiohttp.ClientError):
             return
 
