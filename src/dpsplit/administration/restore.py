@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import logging
 import os
 import secrets
 from collections.abc import Mapping
@@ -19,6 +20,7 @@ from dpsplit.administration.account_restoration import (
 from dpsplit.administration.backup_file import read_pages, write_backup
 from dpsplit.administration.change_log import append_change
 from dpsplit.administration.fenced_writer import SOURCE_PATH_KEY, start_fenced_writer
+from dpsplit.administration.forked_statements import sign_merged_statement
 from dpsplit.administration.logged_changes import CLOCK_MARGIN_S, RESTORE_ACTION
 from dpsplit.administration.model_changes import merge_model_changes
 from dpsplit.administration.operator_client import OperatorClient, build_log_put, open_operator_client
@@ -34,6 +36,7 @@ from dpsplit.administration.round_restoration import (
     compute_min_number,
     count_rounds,
 )
+from dpsplit.administration.statement_publisher import list_servers
 from dpsplit.common.errors import ConflictError
 from dpsplit.common.events import Event
 from dpsplit.common.files import create_private_directory
@@ -44,9 +47,12 @@ from dpsplit.protocol.budget_messages import MAX_GRANT_S
 from dpsplit.store.interface import COMPLETE_KEY, ROLLBACK_KEY, Transaction
 from dpsplit.store.records import encode_record, iterate_current_pages, read_latest_entry, read_serving_entry
 from dpsplit.store.service import STATE_LIFETIME_S
-from dpsplit.store.statement_records import HEADER_KEY, decode_statement, list_statements
+from dpsplit.store.statement_records import HEADER_KEY, decode_statement, encode_statement, list_statements
 from dpsplit.transport.rpc_client import retry_unavailable
 from dpsplit.transport.runtime import Runtime
+from dpsplit.transport.statement_relay import push_statement
+
+_logger = logging.getLogger(__name__)
 
 
 class BackupLoaded(Event, frozen=True):
@@ -225,10 +231,24 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
     if evidence := plan.values.get(ROLLBACK_KEY):
         action.changes["store"]["rollback"] = evidence.decode()
     [log_key] = log_put = build_log_put(action)
-    await writer.commit_last_write({COMPLETE_KEY: b""} | log_put, unique_key=log_key)
-    append_change(runtime, log_put)
+    # The merged statement is a part of the last write, so no process has it if the restore is interrupted before.
+    fork = plan.statement_fork
+    merged = await sign_merged_statement(runtime, fork, restore_version=marker.min_version) if fork else None
+    puts = log_put | (encode_statement(merged) if merged else {})
+    await writer.commit_last_write({COMPLETE_KEY: b""} | puts, unique_key=log_key)
+    append_change(runtime, puts)
     client.restore_version = marker.min_version
     client.confirm_change(log_key)
+    if merged:
+        await runtime.fleet.adopt_statement(merged)
+        await push_statement(runtime, list_servers(runtime))
+        _logger.warning(
+            "the fleet statement had forked; statement %d has the revocations of all branches, is_offloading_stopped = "
+            "%s and is_training_paused = %s; check its servers with `dpsplit fleet show`",
+            runtime.fleet.statement.number,
+            runtime.fleet.statement.is_offloading_stopped,
+            runtime.fleet.statement.is_training_paused,
+        )
     return result
 
 

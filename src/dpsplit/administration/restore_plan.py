@@ -13,6 +13,12 @@ from msgspec.structs import replace
 from dpsplit.accountant import records
 from dpsplit.administration.backup_file import BackupHeader, read_header, read_verified_pages
 from dpsplit.administration.change_log import CHANGE_LOG_FILE_NAME, Change, list_change_logs, read_changes
+from dpsplit.administration.forked_statements import (
+    LoggedStatement,
+    StatementFork,
+    decode_logged_statements,
+    find_statement_fork,
+)
 from dpsplit.administration.logged_changes import (
     CLOCK_MARGIN_S,
     decode_actions,
@@ -57,6 +63,7 @@ class RestorePlan:
     possible_changes: list[Change]  # also those that are left out, but may have committed and allowed more spend
     unconfirmed_actions: list[str]  # a description of each
     restore_times_s: dict[int, float]  # of the logged restores, by their first version
+    statement_fork: StatementFork | None
 
 
 def is_copied_key(key: str) -> bool:
@@ -79,6 +86,7 @@ def plan_restore(runtime: Runtime, path: Path, options: RestoreOptions) -> Resto
     earlier_intervals = _list_gaps(values, actions, log_paths, header.started_at_s) if ROLLBACK_KEY in values else []
     intervals = [*earlier_intervals, (header.started_at_s - CLOCK_MARGIN_S, math.inf)]
     logged_actions: dict[str, OperatorAction] = {}
+    logged_statements: dict[str, LoggedStatement] = {}
     restore_times_s = {
         int(action.changes["store"]["first_version"]): action.time_s
         for action in actions.values()
@@ -89,6 +97,7 @@ def plan_restore(runtime: Runtime, path: Path, options: RestoreOptions) -> Resto
         marker = decode_record(RESTORE_KEY, values[RESTORE_KEY], RestoreMarker)
     for change in itertools.chain.from_iterable(map(read_changes, log_paths)):
         logged_actions |= decode_actions(change.puts, records.LOG_PREFIXES)
+        logged_statements |= decode_logged_statements(change.puts)
         if (confirmation := change.confirmation) and confirmation.deployment_id == header.deployment_id:
             committed_keys.add(confirmation.key)
             if confirmation.key not in values and confirmation.restore_version >= marker.min_version:
@@ -140,6 +149,9 @@ def plan_restore(runtime: Runtime, path: Path, options: RestoreOptions) -> Resto
         possible_changes=possible_changes,
         unconfirmed_actions=unconfirmed_actions,
         restore_times_s=restore_times_s,
+        statement_fork=find_statement_fork(
+            runtime, values, changes, logged_statements=logged_statements, committed_keys=committed_keys
+        ),
     )
 
 

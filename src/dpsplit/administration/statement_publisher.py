@@ -252,6 +252,11 @@ def sign_successor(
     return sign_fleet_statement(statement, revoked_devices, credentials.private_key, credentials.certificate_der)
 
 
+def is_possible_successor(earlier_number: int, number: int) -> bool:
+    """Return whether `sign_successor` can give `number` to the direct successor of `earlier_number`."""
+    return number == earlier_number + 1 or (number > earlier_number and number % _NUMBERS_PER_RESTORE_VERSION == 1)
+
+
 def _get_credential_number(trust: Trust) -> int:
     """Releases 0.1 and 0.2 stored no number, so the keys show the step."""
     if trust.number:

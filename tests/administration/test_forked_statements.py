@@ -1,0 +1,153 @@
+"""A rollback lets two operators sign statements with one number. A restore or reconcile keeps both branches."""
+
+import shutil
+import time
+
+import pytest
+
+from dpsplit.administration.fenced_writer import FencedWriter
+from dpsplit.administration.restore import reconcile_store
+from dpsplit.administration.restore_plan import RestoreOptions
+from dpsplit.common.errors import ConflictError
+from dpsplit.protocol.identity import Role
+from dpsplit.store.statement_records import POLICY_PREFIX, decode_statement
+from tests.support.accountant import open_operator
+from tests.support.backups import replace_store
+from tests.support.store import open_store, serve_store
+
+SERVER_KEY = b"s" * 32
+COMMANDS = {
+    "stop": lambda client: client.set_offloading_stopped(True),
+    "resume": lambda client: client.set_offloading_stopped(False),
+    "pause": lambda client: client.set_training_paused(True),
+    "revoke_a": lambda client: client.revoke_devices(["a"]),
+    "revoke_b": lambda client: client.revoke_devices(["b"]),
+    "revoke_server": lambda client: revoke_credential(client, SERVER_KEY),
+}
+
+
+@pytest.fixture(autouse=True)
+def isolate_second_witness(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "data/state"))
+
+
+async def revoke_credential(client, key_digest):
+    await client.change_statement(client.build_action("revoke_certificate", ""), revoked_credential_keys=[key_digest])
+
+
+async def run_commands(deployment, names, *, operator_name="operator", clock_offset_s=0):
+    options = {"name": operator_name, "get_wall_time_s": lambda: time.time() + clock_offset_s}
+    async with serve_store(deployment), open_operator(deployment, **options) as client:
+        for name in names:
+            await COMMANDS[name](client)
+
+
+async def fork_statement(deployment, tmp_path, lost_names, later_names, *, clock_offset_s=0, loses_restore=False):
+    """The first operator's directory survives the rollback, but the second operator's machine lacks it."""
+    data_path = tmp_path / "data"
+    shutil.copytree(data_path, tmp_path / "snapshot")
+    if loses_restore:
+        await run_reconcile(deployment, tmp_path / "lost.backup")
+    await run_commands(deployment, lost_names)
+    data_path.rename(tmp_path / "lost")
+    (tmp_path / "snapshot").rename(data_path)
+    await run_commands(deployment, later_names, operator_name="second", clock_offset_s=clock_offset_s)
+    shutil.copytree(tmp_path / "lost/operator", data_path / "operator", dirs_exist_ok=True)
+
+
+async def run_reconcile(deployment, path):
+    async with serve_store(deployment):
+        await reconcile_store(deployment.build_runtime(Role.OPERATOR), path, RestoreOptions(), is_forced=True)
+
+
+async def read_statement(deployment):
+    async with serve_store(deployment), open_store(deployment) as store:
+        return decode_statement({key: entry.value for key, entry in (await store.scan_prefix(POLICY_PREFIX)).items()})
+
+
+def summarize_statement(signed):
+    body = signed.decode_body()
+    key_count = len(signed.decode_device_keys()) + len(body.revoked_credential_keys)
+    return body.is_offloading_stopped, body.is_training_paused, key_count
+
+
+@pytest.mark.parametrize(
+    ("lost_names", "later_names", "options", "expected"),
+    [
+        (["stop"], ["revoke_a"], {}, (True, False, 1)),
+        (["revoke_a", "revoke_b"], ["stop"], {}, (True, False, 2)),
+        (["pause", "revoke_server"], ["revoke_a", "revoke_b", "stop"], {}, (True, True, 3)),
+        (["stop", "resume"], ["revoke_a"], {}, (False, False, 1)),
+        (["stop"], ["resume"], {"clock_offset_s": 30}, (True, False, 0)),
+        (["stop"], ["resume"], {"clock_offset_s": 90}, (False, False, 0)),
+        (["revoke_a"], ["stop"], {"loses_restore": True}, (True, False, 1)),
+    ],
+)
+async def test_branches_are_merged(deployment, backup_path, tmp_path, lost_names, later_names, options, expected):
+    await fork_statement(deployment, tmp_path, lost_names, later_names, **options)
+    first_number = deployment.build_runtime(Role.OPERATOR).fleet.statement.number
+    await run_reconcile(deployment, tmp_path / "rolled-back.backup")
+    merged = await read_statement(deployment)
+    assert summarize_statement(merged) == expected
+    assert merged.decode_body().number > max(first_number, 1 + len(later_names))
+    assert deployment.build_runtime(Role.OPERATOR).fleet.signed == merged
+    await replace_store(deployment, backup_path)
+    assert summarize_statement(await read_statement(deployment)) == expected
+
+
+async def test_restore_merges_branches_and_keeps_a_later_resume(deployment, backup_path, tmp_path):
+    await fork_statement(deployment, tmp_path, ["stop"], ["revoke_a"])
+    await replace_store(deployment, backup_path)
+    assert summarize_statement(await read_statement(deployment)) == (True, False, 1)
+    await run_commands(deployment, ["resume"])
+    await replace_store(deployment, backup_path)
+    assert summarize_statement(await read_statement(deployment)) == (False, False, 1)
+
+
+async def test_repeat_of_an_interrupted_reconcile_merges_branches(deployment, backup_path, tmp_path, monkeypatch):
+    async def fail_last_write(*arguments, **options):
+        raise InterruptedError
+
+    await fork_statement(deployment, tmp_path, ["stop"], ["revoke_a"])
+    with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+        patch.setattr(FencedWriter, "commit_last_write", fail_last_write)
+        await run_reconcile(deployment, tmp_path / "first.backup")
+    await run_reconcile(deployment, tmp_path / "second.backup")
+    assert summarize_statement(await read_statement(deployment)) == (True, False, 1)
+
+
+async def test_operator_whom_a_branch_revokes_signs_no_merge(deployment, backup_path, tmp_path, monkeypatch):
+    key_digest = deployment.build_runtime(Role.OPERATOR, "second").credentials.identity.key_digest
+    monkeypatch.setitem(COMMANDS, "revoke_operator", lambda client: revoke_credential(client, key_digest))
+    await fork_statement(deployment, tmp_path, ["revoke_operator"], ["stop", "pause"])
+    with pytest.raises(ConflictError, match="one branch revokes the key of operator second"):
+        await replace_store(deployment, backup_path, name="second")
+    await replace_store(deployment, backup_path)
+    assert summarize_statement(await read_statement(deployment)) == (True, True, 1)
+
+
+async def test_linear_history_gets_no_new_statement_whatever_the_clocks(deployment, backup_path):
+    await run_commands(deployment, ["stop", "revoke_a"])
+    await run_commands(deployment, ["resume", "revoke_b"], operator_name="second", clock_offset_s=-30)
+    expected = await read_statement(deployment)
+    await replace_store(deployment, backup_path)
+    assert await read_statement(deployment) == expected
+
+
+async def test_retry_after_a_failed_comparison_is_no_fork(deployment, backup_path, monkeypatch):
+    async def commit_after_other_operator(transaction):
+        monkeypatch.setattr(first.store, "commit_transaction", commit_transaction)
+        await second.revoke_devices(["a"])
+        return await commit_transaction(transaction)
+
+    async with (
+        serve_store(deployment),
+        open_operator(deployment) as first,
+        open_operator(deployment, name="second") as second,
+    ):
+        commit_transaction = first.store.commit_transaction
+        monkeypatch.setattr(first.store, "commit_transaction", commit_after_other_operator)
+        await first.set_offloading_stopped(True)
+    expected = await read_statement(deployment)
+    await replace_store(deployment, backup_path)
+    assert await read_statement(deployment) == expected
