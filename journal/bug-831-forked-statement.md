@@ -14,3 +14,4 @@
 - An operator whom a branch revokes, or who has missed a step of a rotation, cannot sign. The command then fails with the store still closed, and another operator must repeat it.
 - The addresses are those of the branches' latest `fleet publish`. Two publications are not joined. No test forks a publication or a rotation.
 - With `--change-log-lost`, a fork can go undetected.
+- By reading, a resume that is unconfirmed or in a lost log, then a restore, a later statement and a second restore of that backup can look like a fork. Offloading would stop again, with a warning.

@@ -20,3 +20,5 @@ The wait remains, and the deadline starts after it. An `offloaded` result can be
 Left to try: an RTSP client of the project's own, which reads the marker bit. It would replace FFmpeg's authentication, TLS, redirects and depacketizers, and needs real cameras to test.
 
 Since the fix of [bug 938](bug-938-gap-reconnects.md), the frame before a gap of 2 to 5 s keeps its result too. A tester saw one as `offloaded` with a `latency_ms` of 3,115.
+
+In two recorded runs under faults, on saturated cores, over 99% of the `offloaded` results of RTSP cameras at 10 frames/s exceeded 150 ms. The median was about 200 ms, and the maximum 286. File and API cameras had none.
