@@ -55,7 +55,7 @@ def test_capacity_follows_the_share_of_a_core(estimator):
 
 @pytest.mark.parametrize(
     ("frame_rate", "remaining_times_ms", "expected_s"),
-    [(15, [110], 0.002), (9000, [110] * 100, 0.02), (2500, [110] * 95 + [20] * 5, 0.008)],
+    [(15, [110], 0.002), (9000, [110] * 100, 0.004), (9000, [110] * 95 + [10] * 5, 0.00263)],
 )
 def test_batch_interval_follows_the_load_and_the_least_time(estimator, frame_rate, remaining_times_ms, expected_s):
     estimator.admit_releases(frame_rate, now_s=1)

@@ -1,6 +1,6 @@
 """Numba's options for this package. Unlike the head's functions, these may allocate arrays."""
 
-from dpsplit.tracking.compilation import build_cached_compiler
+from dpsplit.common.compilation import build_cached_compiler
 
 compile_cached = build_cached_compiler(
     [

@@ -3,9 +3,9 @@ from unittest import mock
 
 import numba
 import pytest
-from numba.core.caching import IndexDataCacheFile
+from numba.core.caching import IndexDataCacheFile, _CacheLocator
 
-from dpsplit.tracking.compilation import compile_cached
+from dpsplit.common.compilation import build_cached_compiler
 
 
 @pytest.fixture(autouse=True)
@@ -17,7 +17,7 @@ def compile_increment():
     def increment_value(value):
         return value + 1
 
-    return compile_cached(increment_value)
+    return build_cached_compiler([])(increment_value)
 
 
 @pytest.mark.parametrize("pattern", ["*.nbc", "*.nbi"])
@@ -35,3 +35,9 @@ def test_function_runs_if_its_cache_is_on_a_full_disk():
     with mock.patch.object(IndexDataCacheFile, "save", side_effect=OSError(errno.ENOSPC, "full")) as save:
         assert compile_increment()(1) == 2
     assert save.called
+
+
+def test_function_runs_without_a_writable_directory(tmp_path):
+    with mock.patch.object(_CacheLocator, "ensure_cache_path", side_effect=OSError(errno.EROFS, "read-only")):
+        assert compile_increment()(1) == 2
+    assert not list(tmp_path.rglob("*.nbc"))

@@ -1,0 +1,66 @@
+"""Numba functions whose machine code stays on disk. Without a usable cache, each process compiles them again."""
+
+import contextlib
+import functools
+import hashlib
+import logging
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+import numba
+from numba.core.caching import FunctionCache
+
+_Function = TypeVar("_Function", bound=Callable[..., Any])
+
+_PACKAGE_DIRECTORY = Path(__file__).parents[1]
+
+_logger = logging.getLogger(__name__)
+
+
+class _RecoveringCache(FunctionCache):
+    """Numba raises for a damaged file or a full disk, although it can compile the function again."""
+
+    def load_overload(self, sig: Any, target_context: Any) -> Any:
+        try:
+            return super().load_overload(sig, target_context)
+        except Exception as error:  # unpickling damaged data can raise any type
+            _logger.warning("the compilation cache in %s is damaged, and is rebuilt: %r", self.cache_path, error)
+            with contextlib.suppress(OSError):
+                self.flush()
+            return None
+
+    def save_overload(self, sig: Any, data: Any) -> None:
+        try:
+            super().save_overload(sig, data)
+        except Exception as error:  # it reads the index first
+            _logger.warning("cannot write the compilation cache in %s: %r", self.cache_path, error)
+
+
+@functools.cache
+def _log_missing_cache() -> None:
+    _logger.warning(
+        "no directory for the compilation cache is writable, so every start compiles; "
+        "set NUMBA_CACHE_DIR to a writable directory"
+    )
+
+
+def build_cached_compiler(source_patterns: Sequence[str], **options: Any) -> Callable[[_Function], _Function]:
+    """Return a decorator like `numba.njit(cache=True, **options)`.
+
+    Numba's cache notices changes only in a function's own file, so its name includes a digest of `source_patterns`:
+    the files of its callees and constants, relative to the `dpsplit` package.
+    """
+    paths = [path for pattern in source_patterns for path in sorted(_PACKAGE_DIRECTORY.glob(pattern))]
+    digest = hashlib.sha256(b"".join(path.read_bytes() for path in paths)).hexdigest()[:12]
+
+    def compile_function(function: _Function) -> _Function:
+        function.__qualname__ += f"_{digest}"
+        compiled: Any = numba.njit(**options)(function)
+        try:
+            compiled._cache = _RecoveringCache(function)  # as `cache=True` does with a `FunctionCache`
+        except RuntimeError:  # none of Numba's locators has a writable directory
+            _log_missing_cache()
+        return compiled
+
+    return compile_function
