@@ -284,7 +284,9 @@ async def read_rtsp_results(cluster, directory, fps):
 
 @pytest.mark.slow
 async def test_latency_includes_the_wait_for_the_next_rtsp_frame(cluster, tmp_path):
-    assert np.median([result.latency_ms for result in await read_rtsp_results(cluster, tmp_path, 3)]) > 300
+    results = await read_rtsp_results(cluster, tmp_path, 3)
+    assert np.median([result.latency_ms for result in results]) > 300
+    assert all(result.source == "local" for result in results if result.latency_ms > 150)
 
 
 @pytest.mark.slow

@@ -20,14 +20,16 @@ from dpsplit.camera.calibration import Calibration, build_calibration, load_cali
 from dpsplit.camera.video_schedule import FramePlan, count_absent_frames, plan_frames
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.common.tasks import wait_with_timeout
+from dpsplit.detector.boxes import NO_TRACK
 from dpsplit.detector.frames import INPUT_SCALE, Pixels
 from dpsplit.device.annotated_video import check_video_path, start_annotator
 from dpsplit.device.camera_device import CameraDevice
-from dpsplit.device.frames import Camera, DetectionResult, Frame
+from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
 from dpsplit.device.pacing import LIVE_LEAD_S
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.device.result_files import FeedLines, LineFile
 from dpsplit.device.results import ResultFormat
+from dpsplit.protocol.datagrams import DEADLINE_MS
 from dpsplit.protocol.feed_messages import TrackedFrame
 from dpsplit.transport.runtime import Runtime
 
@@ -304,7 +306,11 @@ class VideoPipeline:
         if future.cancelled():
             return
         result = future.result()
-        self._on_result(result := result._replace(latency_ms=result.latency_ms + 1000 * frame.held_s))
+        result = result._replace(latency_ms=result.latency_ms + 1000 * frame.held_s)
+        if result.reply is not None and result.latency_ms > DEADLINE_MS:
+            result.boxes[:, -1] = NO_TRACK
+            result = result._replace(source="local", reason=Reason.TIMEOUT, reply=None)
+        self._on_result(result)
         if self._annotate_frame:
             self._annotate_frame(result, frame.image)
         if self._result_lines or self._feed_lines:
