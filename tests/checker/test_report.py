@@ -8,13 +8,14 @@ import pytest
 
 from dpsplit.device.frames import Reason
 from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.control_room_messages import CountSeries
 from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, ReplyHeader, RequestHeader, Status
 from dpsplit.protocol.feed_messages import FeedTrack
 from dpsplit.protocol.round_messages import RoundOutcome
 from dpsplit.scenes.sprites import CLASS_NAMES
 from dpsplit.simulation.checker import check_history, host
 from dpsplit.simulation.checker.host import write_host_summary
-from dpsplit.simulation.feed_observer import FILE_NAME, DeviceObservations
+from dpsplit.simulation.feed_observer import FILE_NAME, Answer, DeviceObservations
 from dpsplit.simulation.history import FaultRecord, read_run_record, write_run_record
 from dpsplit.simulation.history_events import EventLog
 from dpsplit.simulation.recorded_events import ResultSampled
@@ -53,6 +54,14 @@ def test_report_counts_what_the_devices_did(script):
     assert not report["metrics"]["D5"]["is_met"]
     assert report["latency_ms"] == pytest.approx({"p50": 65.25, "p99": 65.25, "max": 240}, abs=0.3)
     assert report["edge_queue_time_ms"] == {"p99": 15, "worst_second_p99": 15}
+    medians_ms = {name: phase["p50"] for name, phase in report["phases_ms"].items()}
+    send_ms = medians_ms.pop("capture_to_send")
+    assert medians_ms == pytest.approx({"network": 0, "edge": 12, "total": send_ms + 10}, abs=0.5)
+    assert report["milestones_s"]["first_on_time_frame"] == {"count": 1} | dict.fromkeys(
+        ("p50", "p90", "p99", "last"), 0.1
+    )
+    assert report["milestones_s"]["upload"]["last"] is None
+    assert (report["opened_session_count"], sum(report["edges"]["edge-0"]["served_by_second"])) == (1, 200)
     assert report["retransmissions"] == {"releases": 100, "uploads": 0}
     assert (report["accuracy"]["delivered"]["map50"], report["accuracy"]["edge"]["map50"]) == (1, 0)
     assert report["privacy"]["guarantees"]["frame"]["epsilon"] == 32
@@ -102,6 +111,35 @@ def test_failover_time_and_other_districts_rate_are_measured(script):
     assert (fault["failover_p95_s"], fault["failover_device_count"]) == (2.1, 1)
     assert (fault["other_districts_rate"], fault["not_offloaded_count"]) == (1, 2 * FPS)
     assert fault["recovery_s"] < 1
+
+
+def test_time_until_a_standby_answers(script):
+    with script.record_history():
+        device = start_device(script)
+        device.process_frames(range(5))
+        script.faults.append(FaultRecord("kill", "edge", ["edge-0"], script.time_s, None, 0))
+        for index, edge_name in enumerate(("edge-1", "edge-2", "edge-3")):
+            if index == 1:
+                device.channel.close()
+            script.time_s += 1
+            device.connect_edge(edge_name)
+            device.process_frames([5 + index])
+    report = build_report(check_history(script.directory))
+    assert report["faults"][0]["standby_s"]["last"] == pytest.approx(3.3, abs=0.11)
+    assert report["opened_session_count"] == 4
+
+
+def test_silent_feed_service_is_a_violation_and_has_observed_nothing(script):
+    with script.record_history():
+        start_device(script).process_frames(range(2 * FPS))
+    series = CountSeries("camera", "line", "west", "car", "forward", [2], [0], None)
+    observations = DeviceObservations(answers=[Answer(3, "feed-0", [series], True)], silent_service_names=["feed-1"])
+    (script.directory / FILE_NAME).write_bytes(encode_message({"camera": observations}))
+    report = build_report(check_history(script.directory))
+    assert report["feed"]["observed_fraction"] == 0.5
+    assert report["violations"] == [
+        {"condition": "F2", "detail": "camera: feed-1 answered no count query after the run"}
+    ]
 
 
 def record_devices(script, lost_intervals_s, *, duration_s=30, reason=Reason.EDGE_UNREACHABLE):

@@ -67,7 +67,7 @@ def build_version(number, **fields):
 
 class _UnconnectedNetwork(Network):
     def open_channel(self, endpoint, ticket, on_message, on_broken):
-        return types.SimpleNamespace(send_message=len)
+        return types.SimpleNamespace(send_message=len, close=int)
 
 
 class Script:

@@ -116,7 +116,7 @@ def main() -> None:
     try:
         app()
     except (DpsplitError, OSError) as error:
-        print(f"error: {error}", file=sys.stderr)
+        print(f"error: {str(error) or type(error).__name__}", file=sys.stderr)
         sys.exit(2 if isinstance(error, InvalidInputError) else 1)
     except ModuleNotFoundError as error:  # deploy/device-requirements.txt omits the servers' dependencies
         sys.exit(f"error: this command needs the module {error.name}: run `pip install .` in a checkout")

@@ -51,6 +51,7 @@ class DeviceObservations(Struct):
     answers: list[Answer] = []  # in time order, all for the same minutes
     tracks: list[tuple[int, int, bytes]] = []  # the same keys, and float32 rows of (x0, y0, x1, y1, score, class index)
     refusal_times_s: list[float] = []  # monotonic, of the queries that no service answered
+    silent_service_names: list[str] = []  # those that gave no final answer within `_CATCH_UP_TIMEOUT_S`
 
     def add_frame(self, frame: TrackedFrame) -> None:
         self.frames.append((frame.incarnation, frame.sequence))
@@ -123,9 +124,14 @@ class FeedObserver:
 
         async def query_device(device_id: str) -> None:
             request = CountsRequest(self._boundaries, device_id)
-            async with asyncio.timeout(_CATCH_UP_TIMEOUT_S):
-                response = await client.call_until_answered(QUERY_COUNTS, request, timeout_s=_FINAL_QUERY_TIMEOUT_S)
-            self._observations[device_id].answers.append(Answer(time.monotonic(), service.name, response.series, True))
+            observations = self._observations[device_id]
+            try:
+                async with asyncio.timeout(_CATCH_UP_TIMEOUT_S):
+                    response = await client.call_until_answered(QUERY_COUNTS, request, timeout_s=_FINAL_QUERY_TIMEOUT_S)
+            except TimeoutError:
+                observations.silent_service_names.append(service.name)
+            else:
+                observations.answers.append(Answer(time.monotonic(), service.name, response.series, True))
 
         await run_concurrently(*map(query_device, self._observations))
 

@@ -22,8 +22,12 @@ from dpsplit.common.files import write_file_atomically
 from dpsplit.device.frames import Reason
 from dpsplit.privacy.profiles import Profile
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 RUN_FILE_NAME = "run.json"
+# The kinds of a device's processes, by which the report divides their CPU time.
+FULL_DEVICE = "full_device"
+PRECOMPUTED_DEVICE = "precomputed_device"
+TRAINER = "trainer"
 INELIGIBLE_REASONS = (Reason.BUDGET_EXHAUSTED, Reason.BUDGET_CLOSED)
 # From a simulated capture to its tick. `LIVE_LEAD_S` is only the median of real waits, and D5 depends on their tail.
 CAPTURE_LEAD_S = 0.04
@@ -68,6 +72,16 @@ class StoreSample(Struct, frozen=True):
     size_bytes: int
 
 
+class CpuUsage(Struct, frozen=True):
+    """The seconds of one host during the run."""
+
+    duration_s: float
+    cpu_seconds: dict[str, float]  # by a server's role or a device's kind
+    wait_seconds: dict[str, float]  # likewise, for which processes were runnable without a core
+    core_seconds: dict[str, float]  # by the state of the cores, other programs included
+    edge_control_s: float  # the part of the edges' time that their workers did not take
+
+
 class RunRecord(Struct, frozen=True, kw_only=True):
     """What the runner did on one host. `extra` is copied into the report."""
 
@@ -85,7 +99,8 @@ class RunRecord(Struct, frozen=True, kw_only=True):
     devices: list[DeviceRecord]
     faults: list[FaultRecord] = []
     device_process_count: int = 0
-    cpu_seconds: dict[str, float] = {}
+    address: str = ""
+    cpu_usage: CpuUsage | None = None
     memory_samples: list[MemorySample] = []
     store_samples: list[StoreSample] = []
     udp_drop_count: int = msgspec.field(default_factory=read_udp_drop_count)

@@ -23,12 +23,13 @@ from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation import monitor
 from dpsplit.simulation.approver import APPROVER_NAME, VERSION_JUDGED
+from dpsplit.simulation.cpu_usage import CpuMeter, compute_usage
 from dpsplit.simulation.deployment import build_budget_plan
 from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.feed_observer import FeedObserver
 from dpsplit.simulation.final_read import record_final_state, wait_for_due_round
 from dpsplit.simulation.fleet import Fleet
-from dpsplit.simulation.history import write_run_record
+from dpsplit.simulation.history import FULL_DEVICE, PRECOMPUTED_DEVICE, TRAINER, write_run_record
 from dpsplit.simulation.host_state import HostState, build_run_record
 from dpsplit.simulation.injector import Injector
 from dpsplit.simulation.layout import Layout, assign_rows
@@ -67,6 +68,7 @@ class Host:
         self._scenario, self._configuration, self._layout = scenario, configuration, layout
         self._hosts, self._display = hosts, display
         self._device_host_indexes = placement.find_device_only_hosts()
+        self._address = placement.addresses[placement.host_index]
         self._is_distributed = len(placement.addresses) > 1
         fleet = Fleet(scenario)
         plans = [plan for index, plan in enumerate(fleet.processes) if placement.is_local(Role.DEVICE, index)]
@@ -90,6 +92,10 @@ class Host:
             self._names_by_process[Role.OPERATOR, APPROVER_NAME] = []
         arguments = [str(layout.output_directory), str(layout.data_directory), str(len(self._devices))]
         self._launcher = Launcher(SimulationProgram, arguments, layout.log_directory, self._receive_notification)
+        self._device_kinds = {
+            plan.name: PRECOMPUTED_DEVICE if plan.devices[0].is_precomputed else FULL_DEVICE for plan in plans
+        }
+        self._cpu_meter = CpuMeter(self._launcher, self._get_process_kind)
         frame_rate = sum(each.fps * (_PRECOMPUTED_FRAME_WEIGHT if each.is_precomputed else 1) for each in self._devices)
         if 0 < frame_rate <= _MAX_FRAMES_PER_CORE_S * count_cores():
             self._launcher.niceness_by_role |= _NICENESS_BY_ROLE
@@ -167,7 +173,7 @@ class Host:
         store_directories = [self._configuration.get_data_directory(Role.STORE, name) for name in store_names]
         samples = (self._state.memory_samples, self._state.store_samples)
         await asyncio.sleep(self._table.header.start_monotonic_s - time.monotonic() - 1)
-        start_cpu_seconds = await asyncio.to_thread(self._launcher.measure_cpu_seconds)
+        first_sample = await asyncio.to_thread(self._cpu_meter.take_sample)
         tasks = [
             self._start_task(self._injector.run_faults()),
             self._start_task(self._feed_observer.observe_feed()),
@@ -178,8 +184,7 @@ class Host:
             if self._is_distributed:
                 await self._state.write_file(self._layout.state_path, self._table.get_time_s())
             await asyncio.sleep(min(remaining_s, _STATE_INTERVAL_S))
-        for role, cpu_s in (await asyncio.to_thread(self._launcher.measure_cpu_seconds)).items():
-            self._state.cpu_seconds[role] = max(0, cpu_s - start_cpu_seconds.get(role, 0))
+        self._state.cpu_usage = compute_usage(first_sample, await asyncio.to_thread(self._cpu_meter.take_sample))
         for task in tasks:
             task.cancel()
         await asyncio.wait(tasks)
@@ -208,7 +213,7 @@ class Host:
             decode_message(value, HostState) for index, value in values.items() if index != self._hosts.host_index
         ]
         record = build_run_record(self._scenario, self._configuration, self._devices, self._state, states)
-        record = msgspec.structs.replace(record, device_process_count=self._device_process_count)
+        record = msgspec.structs.replace(record, device_process_count=self._device_process_count, address=self._address)
         write_run_record(self._layout.history_directory, record)
         await record_final_state(self._layout.history_directory, self._operator)
         had_faults = any(fault.role in (Role.EDGE, Role.FEED) for fault in record.faults)
@@ -222,6 +227,9 @@ class Host:
             await asyncio.sleep(_LEADER_POLL_INTERVAL_S)
         return name
 
+    def _get_process_kind(self, process: Process) -> str:
+        return self._device_kinds.get(process.name, TRAINER) if process.role is Role.DEVICE else process.role.value
+
     def _count_online_devices(self) -> int:
         keys = [key for key, process in self._launcher.processes.items() if key[0] is Role.DEVICE and process.is_ready]
         return sum(len(self._names_by_process[key]) for key in keys)
@@ -230,6 +238,8 @@ class Host:
         controller = self._controllers[process.role, process.name]
         if kind == FAULT_TRIGGERED:
             self._injector.observe_trigger((process.role, process.name), values["fault_index"])
+        elif kind == fork_server.REAPED:
+            self._cpu_meter.add_reaped_time(process, values["cpu_s"])
         elif kind == fork_server.EXITED and self._is_supervising and not controller.is_exit_expected:
             self._state.crashes.append(f"at {self._table.get_time_s():.1f} s, {process.build_exit_error()}")
             self._display.print_message(f"crash: {process.build_exit_error()}")

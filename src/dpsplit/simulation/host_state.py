@@ -14,7 +14,7 @@ from dpsplit.configuration.deployment import Configuration
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation.deployment import build_budget_plan
 from dpsplit.simulation.fleet import DevicePlan
-from dpsplit.simulation.history import DeviceRecord, FaultRecord, MemorySample, RunRecord, StoreSample
+from dpsplit.simulation.history import CpuUsage, DeviceRecord, FaultRecord, MemorySample, RunRecord, StoreSample
 from dpsplit.simulation.injector import InjectedFault
 from dpsplit.simulation.layout import ProcessKey
 from dpsplit.simulation.scenario import Action, Scenario
@@ -27,7 +27,7 @@ class HostState(msgspec.Struct):
     saved_at_s: float = 0
     injected_faults: list[InjectedFault] = []
     crashes: list[str] = []
-    cpu_seconds: dict[str, float] = {}
+    cpu_usage: CpuUsage | None = None
     memory_samples: list[MemorySample] = []
     store_samples: list[StoreSample] = []
 
@@ -100,7 +100,7 @@ def build_run_record(
         district_count=scenario.cluster.edge_count,
         devices=device_records,
         faults=sorted((fault.record for fault in faults), key=lambda record: record.start_s),
-        cpu_seconds=state.cpu_seconds,
+        cpu_usage=state.cpu_usage,
         memory_samples=state.memory_samples,
         store_samples=state.store_samples,
         extra={

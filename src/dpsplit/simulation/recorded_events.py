@@ -116,6 +116,10 @@ class ChannelOpened(Event, frozen=True):
     edge_name: str
 
 
+class ChannelClosed(Event, frozen=True):
+    channel_id: int
+
+
 class ModelDownloaded(Event, frozen=True):
     statement: bytes
     content_digest: bytes | None  # None for a delta

@@ -99,6 +99,9 @@ class RecordingNetwork(Network):
         channel.inner_channel = self._network.open_channel(endpoint, ticket, channel.receive_message, on_broken)
         return channel
 
+    def record_closed_channel(self, channel_id: int) -> None:
+        self._append_event(recorded_events.ChannelClosed(channel_id))
+
     def scan_message(self, message: bytes, link_name: str) -> None:
         if (encoding := find_canary(message)) is not None:
             self._append_event(recorded_events.CanaryFound(link_name, encoding))
@@ -185,4 +188,5 @@ class _RecordingChannel:
         self._on_message(plaintext)
 
     def close(self) -> None:
+        self._network.record_closed_channel(self._channel_id)
         self.inner_channel.close()

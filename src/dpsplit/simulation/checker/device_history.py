@@ -78,6 +78,15 @@ class ProcessRun(Subject):
         self.channels = events.list_events(recorded_events.ChannelOpened)
         self.calls = self._pair_calls()
 
+    @functools.cached_property
+    def first_transmissions(self) -> Records:
+        return self.transmissions[is_first_occurrence(self.transmissions["sequence"])]
+
+    @functools.cached_property
+    def first_answers(self) -> Records:
+        """The first answer to each of `first_transmissions`, or a zero record."""
+        return join_records(self.answers, "sequence", self.first_transmissions["sequence"])
+
     def has_reason(self, results: Records, *reasons: str) -> NDArray[np.bool_]:
         is_listed = np.array([name in reasons for name in self.reason_names] + [False])
         return is_listed[results["reason"]] & (results["kind"] == RecordKind.RESULT)

@@ -69,6 +69,7 @@ def add_fault_impact(history: DeviceHistory, frames: EligibleFrames) -> None:
     for fault_index in np.flatnonzero(is_charged.any(axis=1)).tolist():
         key, is_lost = get_fault_key(faults, fault_index), is_charged[fault_index]
         summary.add_total(f"not_offloaded/{key}", int(is_lost.sum()))
+        summary.add_maximum(f"not_offloaded/{key}", int(is_lost.sum()))
         summary.add_total(f"without_grant/{key}", int((is_lost & frames.lacks_grant).sum()))
 
     is_waiting = ~frames.is_offloaded & ~frames.lacks_grant & _can_reach_edge(history, is_active)

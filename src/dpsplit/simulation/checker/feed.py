@@ -40,6 +40,7 @@ def check_device_feed(history: DeviceHistory, observations: DeviceObservations |
     server_faults = [fault for fault in history.run_record.faults if fault.role == "feed"]
     is_excused = history.is_during(refusal_times_s, server_faults, margin_s=RECOVERY_LIMIT_S)
     summary.add_total("feed/refused_count", int((~is_excused).sum()))
+    _add_observed_time(history, observations)
     summary.add_evidence("F1", len(observations.frames))
     summary.add_total("feed/repeated_count", len(observations.frames) - len(set(observations.frames)))
     if len(history.runs) == 1:  # sequences identify releases
@@ -56,6 +57,20 @@ def check_device_feed(history: DeviceHistory, observations: DeviceObservations |
         expected = set(answers["sequence"][is_expected].tolist())
         summary.add_total("feed/expected_count", len(expected))
         summary.add_total("feed/entered_count", len(expected & {sequence for _, sequence in observations.frames}))
+
+
+def _add_observed_time(history: DeviceHistory, observations: DeviceObservations) -> None:
+    """Each service's final answer counts once. One that never came has observed nothing."""
+    frame_count = sum(len(run.captures) + int(run.skips["size"].sum()) for run in history.runs)
+    running_s = frame_count / history.fps
+    final_series = [answer.series for answer in observations.answers if answer.is_final]
+    for service_name in observations.silent_service_names:
+        history.check_item("F2", False, f"{service_name} answered no count query after the run")
+        final_series.append([])
+    for series in final_series:
+        observed_s = min((sum(each.observed_s) for each in series), default=0)
+        history.summary.add_total("feed/running_s", running_s)
+        history.summary.add_total("feed/observed_s", min(observed_s, running_s))
 
 
 def check_counts(

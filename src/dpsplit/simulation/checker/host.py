@@ -6,6 +6,8 @@ import multiprocessing
 import secrets
 from pathlib import Path
 
+import msgspec
+
 from dpsplit.aggregation.events import VersionCommitted
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import write_file_atomically
@@ -19,13 +21,14 @@ from dpsplit.simulation.checker import (
     releases,
     results,
     rounds,
+    timing,
     traffic,
     uploads,
     versions,
 )
 from dpsplit.simulation.checker.device_history import load_device_history
 from dpsplit.simulation.checker.store import StoreHistory
-from dpsplit.simulation.checker.summary import Summary, encode_summary
+from dpsplit.simulation.checker.summary import Summary, encode_summary, select_by_prefix
 from dpsplit.simulation.feed_observer import load_feed_observations
 from dpsplit.simulation.final_read import FinalState, load_final_state
 from dpsplit.simulation.history import RunRecord, list_process_runs, read_run_record
@@ -56,8 +59,14 @@ def summarize_history(history_directory: Path) -> Summary:
     traffic.check_resources(run_record, summary)
     summary.add_total("host_count", 1)
     summary.add_total("device_process_count", run_record.device_process_count)
-    for role, cpu_seconds in run_record.cpu_seconds.items():
-        summary.add_total(f"cpu_seconds/{role}", cpu_seconds)
+    if usage := run_record.cpu_usage:
+        for kind, cpu_seconds in usage.cpu_seconds.items():
+            summary.add_total(f"cpu_seconds/{kind}", cpu_seconds)
+        frame_counts = [
+            sum(int(counts.sum()) for counts in select_by_prefix(summary.totals, name).values())
+            for name in ("eligible", "offloaded")
+        ]
+        summary.add_fact("host_usage", run_record.address, [msgspec.to_builtins(usage), *frame_counts])
     return summary
 
 
@@ -100,6 +109,7 @@ def _check_devices(history_directory: Path, first_index: int, step: int) -> Summ
             summary.add_violation("P2", f"{device.device_id} exchanged a message outside the protocol: {error}")
         feed.check_device_feed(history, observations.get(device.device_id))
         metrics.add_metrics(history, observations.get(device.device_id))
+        timing.add_timing(history)
         metrics.add_load_times(history, registry.versions)
     return summary
 

@@ -19,6 +19,7 @@ from dpsplit.simulation.checker.device_history import (
 )
 from dpsplit.simulation.checker.fault_impact import RECOVERY_LIMIT_S, EligibleFrames, add_fault_impact, get_fault_key
 from dpsplit.simulation.checker.summary import count_in_bins
+from dpsplit.simulation.checker.timing import add_milestone
 from dpsplit.simulation.feed_observer import DeviceObservations
 from dpsplit.simulation.history import CAPTURE_LEAD_S, INELIGIBLE_REASONS, FaultRecord, RunRecord
 from dpsplit.simulation.recorded_events import CallAnswered, CallStarted, ReleaseSampled, ResultSampled
@@ -65,6 +66,7 @@ def add_load_times(history: DeviceHistory, versions: Iterable[int]) -> None:
         ends_s = [get_end_s(fault) for fault in history.own_faults if fault.start_s < loaded_at_s]
         recovered_at_s = max(ends_s, default=-math.inf) + RECOVERY_LIMIT_S
         summary.add_maximum(f"loaded_at_s/{version}/{recovered_at_s}", loaded_at_s)
+        add_milestone(summary, f"version/{version}", min(times_s, default=math.inf))
         summary.add_total(f"missing_device_count/{version}", int(not times_s))
 
 
@@ -96,6 +98,7 @@ def _add_frames(history: DeviceHistory, run: ProcessRun) -> EligibleFrames:
     summary.add_total("latency_counts", count_in_bins(latencies_ms[is_timed] / LATENCY_BIN_MS, LATENCY_BIN_COUNT))
     summary.add_maximum("latency_ms", float(latencies_ms[is_timed].max(initial=0)))
     kind = "precomputed" if history.device.is_precomputed else "full"
+    summary.add_total(f"captured_count/{kind}", len(captures))
     for name, values in (
         ("eligible", is_eligible),
         ("late", is_late),

@@ -8,7 +8,6 @@ from dpsplit.simulation.checker.device_history import (
     DeviceHistory,
     ProcessRun,
     find_first_indexes,
-    is_first_occurrence,
     join_records,
 )
 from dpsplit.simulation.history import CAPTURE_LEAD_S
@@ -78,10 +77,10 @@ def _check_answers(run: ProcessRun) -> None:
 
 
 def _count_ignored_releases(history: DeviceHistory, run: ProcessRun) -> None:
-    answers, sent, summary = run.answers, run.transmissions, history.summary
-    last_answered_s = np.zeros(int(sent["channel"].max(initial=0)) + 1)
-    first_sent = sent[is_first_occurrence(sent["sequence"])]
-    first_answers = join_records(answers, "sequence", first_sent["sequence"])
+    summary = history.summary
+    last_answered_s = np.zeros(int(run.transmissions["channel"].max(initial=0)) + 1)
+    first_sent = run.first_transmissions
+    first_answers = run.first_answers
     is_answered = first_answers["kind"] > 0
     answered = first_sent[is_answered & (first_answers["channel"] == first_sent["channel"])]
     np.maximum.at(last_answered_s, answered["channel"], answered["time_s"])

@@ -117,6 +117,16 @@ def count_in_bins(positions: NDArray[np.floating], bin_count: int) -> NDArray[np
     return np.bincount(np.clip(positions, 0, bin_count - 1).astype(np.intp), minlength=bin_count)
 
 
+def find_percentile_bin(bin_counts: NDArray[np.int64], fraction: float) -> int:
+    return int(np.cumsum(bin_counts).searchsorted(fraction * bin_counts.sum()))
+
+
+def select_by_prefix(values: dict[str, Any], prefix: str) -> dict[str, Any]:
+    """Return the values whose keys start with `prefix` and a slash, by the rest of their keys."""
+    keys = sorted(key for key in values if key.startswith(f"{prefix}/"))
+    return {key.removeprefix(f"{prefix}/"): values[key] for key in keys}
+
+
 def encode_summary(summary: Summary) -> bytes:
     return encode_values(summary)
 

@@ -13,7 +13,9 @@ from dpsplit.simulation.checker import CheckedRun
 from dpsplit.simulation.checker.device_history import get_end_s
 from dpsplit.simulation.checker.fault_impact import RECOVERY_LIMIT_S, get_fault_key
 from dpsplit.simulation.checker.metrics import RECOVERY_BIN_COUNT, RECOVERY_BIN_S
+from dpsplit.simulation.checker.summary import find_percentile_bin
 from dpsplit.simulation.history import FaultRecord, RunRecord
+from dpsplit.simulation.report.time_table import describe_milestone
 
 MIN_OFFLOADED_FRACTION = 0.99
 MIN_RATE_FRACTION = 0.95
@@ -23,15 +25,12 @@ def compute_fraction(numerators: NDArray[np.int64], denominators: NDArray[np.int
     return float(numerators.sum() / denominators.sum()) if denominators.sum() else None
 
 
-def find_percentile_bin(bin_counts: NDArray[np.int64], fraction: float) -> int:
-    return int(np.cumsum(bin_counts).searchsorted(fraction * bin_counts.sum()))
-
-
 class Timeline:
     """Eligible and offloaded frames, by district and by the second of their capture."""
 
     def __init__(self, checked_run: CheckedRun) -> None:
         self._totals, self._faults = checked_run.summary.totals, checked_run.run_record.faults
+        self._summary = checked_run.summary
         self._second_count = checked_run.run_record.second_count
         districts = range(checked_run.run_record.district_count)
         self.eligible = np.array([self.get_counts(f"eligible/{district}") for district in districts])
@@ -55,6 +54,16 @@ class Timeline:
     def compute_offloaded_fraction(self, districts: Any, seconds: Any) -> float | None:
         return compute_fraction(self.offloaded[districts][..., seconds], self.eligible[districts][..., seconds])
 
+    def describe_seconds(self) -> dict[str, list[int]]:
+        counts = {
+            "eligible": self.eligible.sum(axis=0),
+            "offloaded": self.offloaded.sum(axis=0),
+            "released": self.get_counts("timeline/released"),
+            "late_or_unanswered": self.get_counts("timeline/late_or_unanswered"),
+            "opened_sessions": self.get_counts("timeline/opened"),
+        }
+        return {name: values.tolist() for name, values in counts.items()}
+
     def describe_faults(self) -> list[dict[str, Any]]:
         return [self._describe_fault(index, fault) for index, fault in enumerate(self._faults)]
 
@@ -64,6 +73,7 @@ class Timeline:
             "names": fault.names[:3],
             "target_count": len(fault.names),
             "not_offloaded_count": self._totals.get(f"not_offloaded/{key}", 0),
+            "max_device_not_offloaded_count": self._summary.maxima.get(f"not_offloaded/{key}", 0),
             "budget_unavailable_count": self._totals.get(f"without_grant/{key}", 0),
             "recovery_s": self._measure_recovery_s(fault, key),
         }
@@ -72,6 +82,8 @@ class Timeline:
             description["failover_device_count"] = int(bin_counts.sum())
             is_measured = bin_index < RECOVERY_BIN_COUNT
             description["failover_p95_s"] = round((bin_index + 1) * RECOVERY_BIN_S, 1) if is_measured else None
+        if (standby_s := describe_milestone(self._summary, f"standby/{key}"))["count"]:
+            description["standby_s"] = standby_s
         if fault.district is not None:
             ratios = [
                 during / self._baselines[district]
@@ -146,7 +158,10 @@ def build_metrics(checked_run: CheckedRun, report: dict[str, Any]) -> dict[str, 
         return [item[key] for item in report[list_name] if item.get(key) is not None]
 
     if values := collect_values("districts", "fault_free_offloaded_fraction"):
-        add_metric("D5", min(values), min(values) >= MIN_OFFLOADED_FRACTION, f"{min(values):.2%} worst district")
+        description = f"{min(values):.2%} worst district"
+        if report["faults"]:
+            description += f" outside faults, {min(collect_values('districts', 'offloaded_fraction')):.2%} with them"
+        add_metric("D5", min(values), min(values) >= MIN_OFFLOADED_FRACTION, description)
     if (feed := report["feed"])["expected_count"]:
         value = feed["entered_count"] / feed["expected_count"]
         description = f"{value:.2%} entered, {feed['repeated_count']} twice"

@@ -39,7 +39,7 @@ CONDITION_TITLES = {
     "D2": "No late reply is delivered as offloaded",
     "D3": "An edge answers or refuses",
     "D4": "Results are labelled truthfully",
-    "D5": "99% of frames are offloaded on time",
+    "D5": "99% are offloaded on time outside faults",
     "F1": "A release enters the feed once",
     "F2": "Found crossings are stored once and kept",
     "L1": "Offloading recovers within 10 s",
@@ -104,6 +104,12 @@ def describe_verdict(report: dict[str, Any]) -> list[str]:
     for status, label in (("violated", "Violated"), ("missed", "Missed goal")):
         failures = [outcome for outcome in outcomes if outcome.status == status]
         sentences += [f'{label} {each.condition}, "{each.title}": {each.evidence}.' for each in failures]
+    if report["faults"] and "D5" in report["metrics"]:
+        fraction = report["frames"]["offloaded"] / report["frames"]["eligible"]
+        sentences.append(
+            f"With the faults, {fraction:.2%} of all eligible frames were offloaded. "
+            "D5 leaves out each fault and the 10 s after it."
+        )
     if not any(outcome.status == "missed" for outcome in outcomes):
         return [*sentences, "It met every goal of availability that it measured."]
     skipped_count, local_reasons = report["frames"]["skipped"], report["local_reasons"]

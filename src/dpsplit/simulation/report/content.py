@@ -19,10 +19,11 @@ from dpsplit.simulation.checker.metrics import (
     LATENCY_BIN_COUNT,
     LATENCY_BIN_MS,
 )
-from dpsplit.simulation.checker.summary import Summary
+from dpsplit.simulation.checker.summary import Summary, find_percentile_bin, select_by_prefix
 from dpsplit.simulation.final_read import StoredVersion
-from dpsplit.simulation.report.availability import Timeline, build_metrics, find_percentile_bin
+from dpsplit.simulation.report.availability import Timeline, build_metrics
 from dpsplit.simulation.report.conditions import CONDITION_TITLES
+from dpsplit.simulation.report.time_table import build_time_table
 
 _NO_REGIONS = np.zeros((0, 5), np.float32)
 
@@ -35,12 +36,16 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
             "device_count": totals.get(f"device_count/{district}", 0),
             "offloaded_fraction": timeline.compute_offloaded_fraction(district, slice(None)),
             "fault_free_offloaded_fraction": timeline.compute_offloaded_fraction(district, timeline.is_fault_free),
+            "offloaded_fraction_by_second": [
+                timeline.compute_offloaded_fraction(district, second) for second in range(run_record.second_count)
+            ],
             "last_offloaded_s": int(np.flatnonzero(timeline.offloaded[district]).max(initial=-1)),
         }
         for district in range(run_record.district_count)
     ]
     device_count = sum(district["device_count"] or 0 for district in districts)
     samples, track_samples = summary.get_samples("accuracy"), summary.get_samples("track_accuracy")
+    running_s = totals.get("feed/running_s")
     report: dict[str, Any] = {
         "violations": checked_run.violations,
         "conditions_checked": [],
@@ -64,13 +69,13 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
             "local": totals.get("local_count", 0),
             "late": totals.get("late_count", 0),
         },
-        "local_reasons": {reason: int(counts.sum()) for reason, counts in _select_by_prefix(totals, "reason").items()},
+        "local_reasons": {reason: int(counts.sum()) for reason, counts in select_by_prefix(totals, "reason").items()},
         "districts": districts,
         "latency_ms": _describe_latency(summary),
         "device_kinds": {
             kind: _describe_device_kind(values)
             for kind in ("full", "precomputed")
-            if (values := _select_by_prefix(totals, f"kind/{kind}"))
+            if (values := select_by_prefix(totals, f"kind/{kind}"))
         },
         "edge_queue_time_ms": _describe_edge_latencies(summary),
         "versions": [_describe_version(version, summary) for version in checked_run.final_state.versions[1:]],
@@ -79,7 +84,10 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
             name: totals.get(f"feed/{name}", 0)
             for name in ("expected_count", "entered_count", "repeated_count", "refused_count")
         }
-        | {"crossing_count": sum(_select_by_prefix(totals, "feed/found").values())},
+        | {
+            "crossing_count": sum(select_by_prefix(totals, "feed/found").values()),
+            "observed_fraction": totals["feed/observed_s"] / running_s if running_s else None,
+        },
         "round_noise": checked_run.round_noise,
         "aborted_round_count": sum(outcome.state == "aborted" for outcome in outcomes),
         "exhausted_device_count": totals.get("exhausted_device_count", 0),
@@ -101,7 +109,7 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
             for direction in ("sent", "received")
         },
         "resources": {
-            "max_pss_bytes": _select_by_prefix(summary.maxima, "pss_bytes"),
+            "max_pss_bytes": select_by_prefix(summary.maxima, "pss_bytes"),
             **{
                 f"max_{name}": summary.maxima.get(name)
                 for name in ("store_bytes", "transmission_count", "call_count", "queued_frame_count")
@@ -109,16 +117,13 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
             "unanswered_release_count": totals.get("ignored_release_count", 0),
             "udp_drop_count": totals["udp_drop_count"],
         },
-        "cpu_seconds": _select_by_prefix(totals, "cpu_seconds"),
+        "by_second": timeline.describe_seconds(),
     }
+    report |= build_time_table(checked_run, report["versions"])
     report["metrics"] = build_metrics(checked_run, report)
     checked_conditions = summary.evidence_counts.keys() - {"F1"} | report["metrics"].keys()
     report["conditions_checked"] = [condition for condition in CONDITION_TITLES if condition in checked_conditions]
     return report | run_record.extra
-
-
-def _select_by_prefix(values: dict[str, Any], prefix: str) -> dict[str, Any]:
-    return {key.removeprefix(f"{prefix}/"): values[key] for key in sorted(values) if key.startswith(f"{prefix}/")}
 
 
 def _describe_device_kind(totals: dict[str, NDArray[np.int64]]) -> dict[str, float]:
@@ -157,7 +162,7 @@ def _describe_version(version: StoredVersion, summary: Summary) -> dict[str, Any
     """`propagation_s` runs from the commit, or from a device's recovery, until the last device holds the version."""
     number = version.statement.version
     committed_at_s = summary.facts.get("commit_times_s", {}).get(str(number), version.committed_at_s)
-    load_times_s = _select_by_prefix(summary.maxima, f"loaded_at_s/{number}")
+    load_times_s = select_by_prefix(summary.maxima, f"loaded_at_s/{number}")
     delays_s = [time_s - max(committed_at_s, float(recovered_s)) for recovered_s, time_s in load_times_s.items()]
     return {
         "version": number,
@@ -190,7 +195,7 @@ def _describe_privacy(checked_run: CheckedRun) -> dict[str, Any]:
     )
     return {
         "guarantees": {name: guarantee._asdict() for name, guarantee in guarantees.items()},
-        "release_counts_by_cost": _select_by_prefix(summary.totals, "cost"),
+        "release_counts_by_cost": select_by_prefix(summary.totals, "cost"),
         "recorded_feature_epsilon": convert_cost_to_epsilon(summary.totals.get("recorded_feature_spend", 0)),
         "recomputed_feature_epsilon": convert_cost_to_epsilon(summary.totals.get("recomputed_feature_spend", 0)),
         "max_device_feature_epsilon": convert_cost_to_epsilon(summary.maxima.get("feature_spend", 0)),
