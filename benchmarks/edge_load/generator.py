@@ -162,7 +162,7 @@ async def _generate_load(connect, workload, fps, duration_s, has_backoff, time_l
         remaining_ms = max(0, int(time_limit_ms - lateness_s * 1000))
         header, release = workload.get_release(device_index, frame_index)
         rows[device_index, header.sequence] = row
-        senders[device_index](REQUEST_STRUCT.pack(*header[:-1], remaining_ms) + release.payload)
+        senders[device_index](REQUEST_STRUCT.pack(*header._replace(remaining_ms=remaining_ms)) + release.payload)
         if lateness_s > 0.005 and row % 16 == 0:
             await asyncio.sleep(0)  # a generator that lags still reads its replies
     await asyncio.sleep(_DRAIN_S)

@@ -31,7 +31,7 @@ class HeadService:
         )
         # HTTP connections can reorder a device's releases. The last field marks those that the head has not run.
         return [
-            REPLY_STRUCT.pack(Kind.RELEASE, header.sequence, Status.OK, 0, 0, 0, 0, index not in bodies)
+            REPLY_STRUCT.pack(Kind.RELEASE, header.sequence, Status.OK, 0, 0, 0, 0, 0, 0, 0, index not in bodies)
             + bodies.get(index, b"")
             for index, header in enumerate(headers)
         ]

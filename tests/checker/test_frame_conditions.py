@@ -10,7 +10,7 @@ from dpsplit.privacy import emission, release
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.protocol import health_messages, messages
 from dpsplit.protocol.codec import encode_message
-from dpsplit.protocol.datagrams import REPLY_STRUCT, Kind, Status
+from dpsplit.protocol.datagrams import REPLY_STRUCT, Kind, ReplyHeader, Status
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation import recorder
 from dpsplit.simulation.checker import check_history
@@ -90,7 +90,9 @@ def test_backoff_skips_at_most_four_frames_in_five_for_six_seconds(script, delay
         device = start_device(script)
         device.process_frames(range(2))
         for sequence in (device.sequence - 1, device.sequence):
-            device.channel.receive_message(REPLY_STRUCT.pack(Kind.RELEASE, sequence, Status.OVERLOADED, 0, 0, 1, 0, 0))
+            device.channel.receive_message(
+                REPLY_STRUCT.pack(*ReplyHeader(Kind.RELEASE, sequence, Status.OVERLOADED, 0, 0, 1, 0))
+            )
         script.time_s += delay_s
         for index in range(skipped_count):
             device.deliver_result(device.capture_frame(2 + index), reason=Reason.EDGE_OVERLOADED)

@@ -58,7 +58,7 @@ def group_payloads(transmissions):
     """Return the distinct (header without the epoch and the remaining time, payload) pairs of each sequence."""
     groups = {}
     for _, header, payload in transmissions:
-        groups.setdefault(header.sequence, set()).add((header[:-2], payload))
+        groups.setdefault(header.sequence, set()).add((header[:6], payload))
     return groups
 
 

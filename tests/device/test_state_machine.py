@@ -196,7 +196,7 @@ class World:
             spend = sum(item.release.cost for item in earlier if item.sequence <= header.sequence)
             assert spend <= header.cumulative_spend <= self.granted_totals[created.incarnation]
             assert created.incarnation == self.incarnation
-            assert self.payloads.setdefault(created.frame_index, (header[:-2], body)) == (header[:-2], body)
+            assert self.payloads.setdefault(created.frame_index, (header[:6], body)) == (header[:6], body)
             assert header.cost == created.release.cost == self.frame_costs[created.frame_index][1]
             counting_session = self.counting_sessions.setdefault(header.sequence, session_number)
             assert (header.session_epoch > 0) == (counting_session == session_number)

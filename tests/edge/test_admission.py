@@ -37,20 +37,13 @@ def test_overload_keeps_timely_releases_then_the_own_district_and_then_the_newes
     assert np.flatnonzero(is_selected).tolist() == [0, 2, 4]
 
 
-def test_capacity_is_reserved_before_the_first_release_and_repeated_requests_move_the_same_devices():
+def test_capacity_is_reserved_before_the_first_release():
     table = SessionTable()
     for index in range(150):
         table.add_session(AddSession(index, bytes(32), "camera", 1, 0, CAMERA, index < 10, 0, is_standby=index >= 100))
-
-    def request_moves(now_s):
-        table.records["last_seen_s"][:] = now_s
-        table.request_moves(0.5, now_s)
-        return set(np.flatnonzero(table.records["should_move"]))
-
-    moved_ids = request_moves(start_s := time.monotonic())
+    start_s = time.monotonic()
     assert table.compute_reserved_frame_rate(start_s) == 100 * CAMERA.fps
-    assert len(moved_ids) == 50 and moved_ids >= set(range(10))
-    assert request_moves(start_s + 1) == moved_ids != request_moves(start_s + 1000)
+    table.records["last_seen_s"][:] = start_s + 1000
     assert table.compute_reserved_frame_rate(start_s + 1000) == 0
 
 

@@ -8,7 +8,7 @@ import pytest
 from dpsplit.common.errors import NoSpareCapacityError, UnavailableError
 from dpsplit.common.tasks import TERMINATION_MESSAGE
 from dpsplit.edge import worker_pool
-from dpsplit.protocol.datagrams import Status
+from dpsplit.protocol.datagrams import EdgeState, Status
 from tests.edge.test_partial_failures import find_worker, get_errors
 from tests.support.control_room import run_in_background
 from tests.support.deployment import wait_until
@@ -55,7 +55,7 @@ async def test_edge_at_half_its_cpu_is_named_asks_devices_to_move_and_takes_none
     async with EdgeCluster(tmp_path, edge_count=2).run_servers() as cluster:
         session = await cluster.open_session(await cluster.enroll_device())
         async with run_in_background(throttle_process(find_worker(session))):
-            await session.release_until(lambda reply: reply.should_move)
+            await session.release_until(lambda reply: reply.edge_state == EdgeState.SHEDDING)
             status = await cluster.wait_for_status(lambda status: "edge-0" in get_errors(status))
             assert "worker 0 is slow" in get_errors(status)["edge-0"]
             with pytest.raises(NoSpareCapacityError):

@@ -15,7 +15,7 @@ from dpsplit.edge import balancing, dependency, worker_pool
 from dpsplit.edge.model_cache import ModelCache
 from dpsplit.edge.worker_state import WorkerState
 from dpsplit.launcher.local_configuration import generate_free_ports
-from dpsplit.protocol.datagrams import Kind, Status
+from dpsplit.protocol.datagrams import EdgeState, Kind, Status
 from dpsplit.protocol.edge_messages import LIST_EDGES, LISTING_LIFETIME_S
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
@@ -27,7 +27,7 @@ from tests.support.edge_cluster import TIMEOUT_S, EdgeCluster, poll_until
 @pytest.fixture(autouse=True)
 def shorten_intervals(monkeypatch):
     monkeypatch.setattr(dependency, "MAX_STALENESS_S", 0)
-    monkeypatch.setattr(balancing, "_MOVE_INTERVAL_S", 0.2)
+    monkeypatch.setattr(balancing, "_POLL_INTERVAL_S", 0.2)
 
 
 def find_worker(session):
@@ -93,11 +93,11 @@ async def test_outdated_edge_is_named_and_asks_its_devices_to_move(tmp_path):
         status = await cluster.wait_for_status(lambda status: list(get_errors(status)) == ["edge-0"])
         assert "cannot fetch the serving model: " in get_errors(status)["edge-0"]
         session = await cluster.open_session(device)
-        await session.release_until(lambda reply: reply.should_move and reply.status == Status.OK)
+        await session.release_until(lambda reply: reply.edge_state == EdgeState.SHEDDING and reply.status == Status.OK)
         with pytest.raises(NoSpareCapacityError, match="is unhealthy: cannot fetch the serving model"):
             await cluster.open_session(device, is_optional=True)
         cluster.networks["edge-0"].unreachable_roles.clear()
-        await session.release_until(lambda reply: not reply.should_move)
+        await session.release_until(lambda reply: reply.edge_state != EdgeState.SHEDDING)
         await cluster.wait_for_status(lambda status: not get_errors(status))
 
 
@@ -114,7 +114,7 @@ async def test_edge_whose_download_stalls_asks_its_devices_to_move(tmp_path, mon
         cluster.networks["edge-0"].unreachable_roles.add(Role.EDGE)
         session = await cluster.open_session(await cluster.enroll_device())
         await commit_next_version(cluster)
-        await session.release_until(lambda reply: reply.should_move and reply.status == Status.OK)
+        await session.release_until(lambda reply: reply.edge_state == EdgeState.SHEDDING and reply.status == Status.OK)
         with pytest.raises(NoSpareCapacityError, match=r"is unhealthy: \w"):
             await cluster.open_session(await cluster.enroll_device("other"), is_optional=True)
 
@@ -129,7 +129,7 @@ async def test_edges_ask_no_device_to_move_during_an_outage_of_the_control_plane
         while time.monotonic() < end_s:
             replies.append(await session.release_until(lambda reply: reply.status == Status.OK))
             await asyncio.sleep(0.1)
-        assert not any(reply.should_move for reply in replies)
+        assert not any(reply.edge_state == EdgeState.SHEDDING for reply in replies)
 
 
 async def test_edge_starts_with_a_version_that_it_cannot_run_and_names_the_cause(tmp_path, monkeypatch):
@@ -163,7 +163,7 @@ async def test_full_edge_asks_devices_to_move_once_an_added_edge_has_spare_capac
     async with EdgeCluster(tmp_path).run_servers() as cluster:
         device, accountant = await cluster.enroll_device(), cluster.configuration.accountants[0]
         session = await cluster.open_session(device)
-        moving = asyncio.create_task(session.release_until(lambda reply: reply.should_move))
+        moving = asyncio.create_task(session.release_until(lambda reply: reply.edge_state == EdgeState.SHEDDING))
         await cluster.wait_for_edge_status(lambda status: status.session_count and not status.spare_frame_rate)
         with pytest.raises(NoSpareCapacityError, match="no spare capacity"):
             await cluster.open_session(await cluster.enroll_device("other"), is_optional=True)

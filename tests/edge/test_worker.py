@@ -12,7 +12,7 @@ from dpsplit.edge.reporting.exchange import FeedCommand
 from dpsplit.edge.worker import Worker
 from dpsplit.edge.worker_client import spawn_worker
 from dpsplit.privacy.levels import LEVEL_COSTS
-from dpsplit.protocol.datagrams import Kind, Status
+from dpsplit.protocol.datagrams import EdgeState, Kind, Status
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import CameraDescription
 from tests.edge.test_detection import MODEL, Client
@@ -64,7 +64,7 @@ async def test_worker_asks_its_devices_to_move_while_the_control_process_sends_n
 
     def is_move_requested():
         client.send_release(0, b"", kind=Kind.HEARTBEAT)
-        return client.receive_reply()[0].should_move
+        return client.receive_reply()[0].edge_state == EdgeState.SHEDDING
 
     async with spawn_worker(print) as worker:
         port = await run_command(worker_messages.Start("127.0.0.1", 0, trust))
@@ -76,7 +76,7 @@ async def test_worker_asks_its_devices_to_move_while_the_control_process_sends_n
             while not is_move_requested():
                 assert time.monotonic() < deadline_s
                 await asyncio.sleep(0.1)
-            await run_command(worker_messages.RequestMoves(CAMERA.fps))
+            await run_command(worker_messages.SetAdvertisement(has_spare_capacity=True))
             assert not is_move_requested()
 
 

@@ -13,6 +13,6 @@ def test_replay_window_accepts_each_recent_counter_exactly_once(counters):
         accepted |= {counter} if expected else set()
 
 
-def test_frame_with_250_bytes_of_payload_and_reply_takes_under_470_bytes_over_ipv6():
+def test_frame_with_250_bytes_of_payload_and_reply_takes_under_480_bytes_over_ipv6():
     overhead_bytes = 40 + 8 + datagrams.ENVELOPE_STRUCT.size + datagrams.TAG_BYTES
-    assert 250 + 2 * overhead_bytes + datagrams.REQUEST_STRUCT.size + datagrams.REPLY_STRUCT.size < 470
+    assert 250 + 2 * overhead_bytes + datagrams.REQUEST_STRUCT.size + datagrams.REPLY_STRUCT.size < 480

@@ -30,7 +30,15 @@ from dpsplit.privacy.spending import TokenBucket
 from dpsplit.protocol import budget_messages, messages
 from dpsplit.protocol.approval import Approval, sign_approval
 from dpsplit.protocol.codec import encode_message
-from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, RequestHeader, Status, get_digest_prefix
+from dpsplit.protocol.datagrams import (
+    REPLY_STRUCT,
+    REQUEST_STRUCT,
+    Kind,
+    ReplyHeader,
+    RequestHeader,
+    Status,
+    get_digest_prefix,
+)
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import Signed
 from dpsplit.scenes.clips import SceneSettings, render_clip
@@ -250,7 +258,7 @@ class ScriptedDevice(ScriptedProcess):
         reply = bytes(8)
         if defect != "invented reply":
             self.channel.receive_message(
-                REPLY_STRUCT.pack(Kind.RELEASE, self.sequence, Status.OK, 12, 0, 1, 0, 0) + reply
+                REPLY_STRUCT.pack(*ReplyHeader(Kind.RELEASE, self.sequence, Status.OK, 12, 0, 1, 0)) + reply
             )
         arguments = {"object_score": 0.9 if defect == "local scores" else 0.0}
         self.controller.observe_scores(**arguments)

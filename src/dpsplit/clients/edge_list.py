@@ -3,6 +3,8 @@
 import time
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
 from dpsplit.configuration.endpoints import EdgeEndpoint, Endpoint, is_valid_host
 from dpsplit.protocol.edge_messages import LISTING_LIFETIME_S, EdgeListing
@@ -23,16 +25,20 @@ class EdgeList:
     """The handlers of `ANNOUNCE_EDGE` and `LIST_EDGES`."""
 
     def __init__(self) -> None:
-        self._entries: dict[str, tuple[float, EdgeListing]] = {}
+        self._entries: dict[str, tuple[float, EdgeListing]] = {}  # by name, with the time of the announcement
 
     async def announce_edge(self, caller: Identity, listing: EdgeListing) -> list[EdgeListing]:
         if listing.name != caller.name:
             raise PermissionDeniedError(f"the edge {caller.name} may not announce {listing.name}")
         if not is_valid_host(listing.host):
             raise InvalidInputError(f"the edge {caller.name} announces the invalid host {listing.host!r}")
-        self._entries[listing.name] = time.monotonic() + LISTING_LIFETIME_S, listing
+        self._entries[listing.name] = time.monotonic(), listing
         return await self.list_edges(caller, Empty())
 
     async def list_edges(self, caller: Identity, request: Empty) -> list[EdgeListing]:
         now_s = time.monotonic()
-        return [listing for expires_at_s, listing in self._entries.values() if now_s < expires_at_s]
+        return [
+            replace(listing, age_ms=round((now_s - announced_at_s) * 1000))
+            for announced_at_s, listing in self._entries.values()
+            if now_s < announced_at_s + LISTING_LIFETIME_S
+        ]

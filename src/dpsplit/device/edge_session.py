@@ -5,10 +5,10 @@ from dpsplit.device.transitions import Action, LeaveEdge, SendDatagram
 from dpsplit.privacy.release import Release
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.datagrams import (
-    EDGE_STOPPING,
     HEARTBEAT_INTERVAL_S,
     REQUEST_STRUCT,
     STANDBY_HEARTBEAT_INTERVAL_S,
+    EdgeState,
     Kind,
     ReplyHeader,
     RequestHeader,
@@ -36,7 +36,7 @@ class EdgeSession:
         self.epoch = 0
         self.is_edge_stopping = False
         self.timer_s = self.heartbeat_sent_at_s = 0.0
-        self.heartbeat_sequence = 0
+        self.heartbeat_sequence = self.address_token = 0
         self._budget = budget
         self._actions = actions
         self._silent_interval_count = self._covered_total = self._unserved_count = 0
@@ -68,7 +68,9 @@ class EdgeSession:
     def send_control_message(self, kind: Kind, body: bytes, now_s: float) -> None:
         self.heartbeat_sequence += 1
         self.heartbeat_sent_at_s = now_s
-        header = REQUEST_STRUCT.pack(*RequestHeader(kind, self.heartbeat_sequence, session_epoch=self.epoch))
+        header = REQUEST_STRUCT.pack(
+            *RequestHeader(kind, self.heartbeat_sequence, session_epoch=self.epoch, address_token=self.address_token)
+        )
         self._actions.append(SendDatagram(header + body, self.number))
 
     def check_heartbeat(self, now_s: float, *, has_standby: bool) -> bool:
@@ -100,7 +102,8 @@ class EdgeSession:
                 self._unserved_count = 0
             else:
                 self._refusal_status = header.status
-        if header.should_move:
-            self.is_edge_stopping |= header.should_move == EDGE_STOPPING
+        self.address_token = header.address_token
+        if header.edge_state >= EdgeState.SHEDDING:
+            self.is_edge_stopping |= header.edge_state == EdgeState.STOPPING
             if self.epoch and not self.is_edge_stopping:
                 self._actions.append(LeaveEdge(None))

@@ -100,6 +100,7 @@ class Reason(enum.StrEnum):
     REFUSED_NOT_COVERED = "refused_not_covered"
     REFUSED_MALFORMED = "refused_malformed"
     REFUSED_STOPPED = "refused_stopped"
+    REFUSED_UNVERIFIED_ADDRESS = "refused_unverified_address"
 
 
 class DetectionResult(NamedTuple):

@@ -14,8 +14,8 @@ from dpsplit.device.transitions import Action, CloseSession, LeaveEdge, PromoteS
 from dpsplit.privacy.release import Release
 from dpsplit.protocol.datagrams import (
     DEADLINE_MS,
-    EDGE_STOPPING,
     REQUEST_STRUCT,
+    EdgeState,
     Kind,
     ReplyHeader,
     RequestHeader,
@@ -173,7 +173,7 @@ class SessionPair:
     def receive_header(self, number: int, header: ReplyHeader, now_s: float) -> bool:
         """Return whether the reply decides a release's outcome. A refusal does not while another edge may serve it."""
         if (primary := self.primary) and number == primary.number:
-            if header.should_move == EDGE_STOPPING:
+            if header.edge_state == EdgeState.STOPPING:
                 self._prepare_departure(primary, now_s)
             primary.receive_header(header)
             self._end_silence()
@@ -188,7 +188,7 @@ class SessionPair:
             for each in self._sent.values():
                 if header.kind == Kind.HEARTBEAT and each.heartbeat == (number, header.sequence):
                     is_timely = now_s <= each.timeout_at_s - self._wait_reduction_s
-                    each.is_heartbeat_on_time |= is_timely and not header.should_move
+                    each.is_heartbeat_on_time |= is_timely and header.edge_state == EdgeState.OPEN
             if self._silent_since_s < math.inf:
                 self._standby_reply_s = min(self._standby_reply_s, now_s)
             if primary and primary.is_edge_stopping and not self._standby.is_edge_stopping:
@@ -250,7 +250,9 @@ class SessionPair:
         sent.sessions.append(session)
         remaining_ms = min(max(0, int((sent.timeout_at_s - now_s - self.round_trip_s) * 1000)), DEADLINE_MS)
         epoch = session.epoch if session is sent.sessions[0] else 0
-        session.send_release(REQUEST_STRUCT.pack(*sent.header[:-2], epoch, remaining_ms), sent.release, now_s)
+        session.send_release(
+            REQUEST_STRUCT.pack(*sent.header[:6], epoch, remaining_ms, session.address_token, 0, 0), sent.release, now_s
+        )
         if session is self.primary and self._silent_since_s == math.inf:
             self._silent_since_s, self._probe_at_s = now_s, now_s + _FIRST_PROBE_S
 

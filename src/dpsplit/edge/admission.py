@@ -66,6 +66,9 @@ def check_requests(
             session.epoch, session.is_standby, is_takeover[index] = header.session_epoch, False, True
         if header.kind == Kind.RELEASE.value:
             statuses[index], model_indexes[index] = _check_release(session, header, body_sizes[index], models)
+            session.late_percent = header.late_percent
+        elif header.kind == Kind.CLOSE.value:
+            session.last_seen_s = -np.inf
         elif header.kind != Kind.HEARTBEAT.value and header.kind != Kind.IDLE_REASON.value:
             statuses[index] = Status.MALFORMED.value
     return statuses, model_indexes, is_takeover.nonzero()[0]

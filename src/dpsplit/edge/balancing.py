@@ -1,6 +1,6 @@
-"""An edge announces its spare capacity, learns that of the others, and asks devices to move there.
+"""An edge announces its load, learns that of the others, and advertises both to its devices.
 
-A device may also move to another worker of the same edge, such as one that has just been replaced.
+The listings travel between edges through the accountants, once a second, whatever the number of devices and moves.
 """
 
 import asyncio
@@ -15,20 +15,25 @@ from dpsplit.common.errors import DpsplitError
 from dpsplit.common.tasks import run_concurrently, run_for_each
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.edge.model_cache import ModelCache
-from dpsplit.edge.worker_messages import RequestMoves
+from dpsplit.edge.move_planner import LoadLimit, MovePlanner, WorkerLoad
 from dpsplit.edge.worker_pool import WorkerPool
+from dpsplit.edge.worker_state import WorkerState
 from dpsplit.protocol.edge_messages import ANNOUNCE_EDGE, LISTING_LIFETIME_S, EdgeListing
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime
 
 _ANNOUNCEMENT_INTERVAL_S = 1.0
-_MOVE_INTERVAL_S = 0.5
-_MIN_HANDOVER_S, _MAX_HANDOVER_S = 1.0, 5.0
-# Of an outdated edge's devices at a time. Each asks an accountant for the list of edges.
-_OUTDATED_MOVE_FRACTION = 0.25
-# Each step of moves takes seconds, so the fraction rises with shorter rounds, and is 1 at this round interval.
-_SINGLE_STEP_INTERVAL_S = 10.0
-_MAX_STALENESS_FRACTION = 0.3  # of the round interval, within which devices must load a version
+# An edge whose listing is older has missed two announcements, and is offered to no device.
+_MAX_OFFER_AGE_S = 3.0
+_PLAN_INTERVAL_S = 0.25
+_POLL_INTERVAL_S = 0.5
+# How long a stopping edge waits for its devices to leave, without and with spare capacity elsewhere.
+_MIN_HANDOVER_S = 1.0
+_MAX_HANDOVER_S = 5.0
+# The fraction of the round interval within which devices must load a version.
+_MAX_STALENESS_FRACTION = 0.3
+# What fewer devices state shows their own links, and not the edge.
+_MIN_STATEMENT_COUNT = 10
 
 _logger = logging.getLogger(__name__)
 
@@ -38,7 +43,8 @@ class Balancer:
         self._runtime = runtime
         self._pool = pool
         self._models = models
-        self._peers: dict[str, tuple[float, EdgeListing]] = {}
+        self._peers: dict[str, tuple[float, EdgeListing]] = {}  # by name, with the time of the announcement
+        self._load_limit = LoadLimit()
         self._is_stopping = False
 
     async def run_forever(self) -> None:
@@ -55,48 +61,74 @@ class Balancer:
 
     def compute_spare_frame_rate(self) -> int:
         workers = [] if self._is_stopping or self.is_outdated() else self._pool.list_serving_workers()
-        return int(sum(worker.spare_frame_rate for worker in workers if not worker.is_unreachable))
+        spare_rate = sum(worker.spare_frame_rate for worker in workers if not worker.is_unreachable)
+        frame_rate = sum(worker.planned_frame_rate for worker in workers)
+        max_frame_rate = sum(worker.report.max_frame_rate for worker in workers)
+        return int(
+            min(spare_rate, self._load_limit.compute_max_spare_rate(frame_rate, max_frame_rate, time.monotonic()))
+        )
 
     async def hand_over_devices(self) -> None:
         """Ask every device to leave, and return once all have. The wait is short if no other edge offers capacity."""
-        self._is_stopping, start_s = True, time.monotonic()
+        self._is_stopping = True
+        start_s = time.monotonic()
         self._pool.announce_stop()
         min_duration_s = _MIN_HANDOVER_S if len(self._runtime.fleet.get_endpoints(Role.EDGE)) > 1 else 0
         while time.monotonic() - start_s < (_MAX_HANDOVER_S if self._sum_spare_rates_of_peers() else min_duration_s):
             reports = [worker.report for worker in self._pool.list_serving_workers()]
             if not any(report.active_session_count or report.idle_reasons for report in reports):
                 return
-            await asyncio.sleep(_MOVE_INTERVAL_S)
+            await asyncio.sleep(_POLL_INTERVAL_S)
 
     def _sum_spare_rates_of_peers(self) -> int:
-        return sum(peer.spare_frame_rate for peer in self._list_peers() if peer.name != self._runtime.name)
+        return sum(peer.spare_frame_rate for peer in self._list_peers())
 
-    def _list_peers(self) -> list[EdgeListing]:
-        return [peer for expires_at_s, peer in self._peers.values() if time.monotonic() < expires_at_s]
+    def _list_peers(self, max_age_s: float = LISTING_LIFETIME_S) -> list[EdgeListing]:
+        oldest_s = time.monotonic() - max_age_s
+        return [peer for announced_at_s, peer in self._peers.values() if announced_at_s > oldest_s]
+
+    def _get_signed_spare_rates(self, workers: list[WorkerState]) -> list[float]:
+        """All of an outdated edge's load is an excess."""
+        if self.is_outdated():
+            return [-worker.report.frame_rate for worker in workers]
+        return [worker.report.spare_frame_rate for worker in workers]
+
+    def _build_listing(self) -> EdgeListing:
+        endpoint = self._runtime.endpoint
+        workers = self._pool.list_serving_workers()
+        reports = [worker.report for worker in workers]
+        statement_count = sum(report.active_session_count for report in reports)
+        late_percent_sum = sum(report.late_percent * report.active_session_count for report in reports)
+        return EdgeListing(
+            endpoint.name,
+            endpoint.host,
+            endpoint.port,
+            spare_frame_rate=self.compute_spare_frame_rate(),
+            latest_version=self._models.latest_version,
+            frame_rate=round(sum(report.frame_rate for report in reports)),
+            max_frame_rate=round(sum(report.max_frame_rate for report in reports)),
+            excess_frame_rate=math.ceil(sum(max(0.0, -rate) for rate in self._get_signed_spare_rates(workers))),
+            late_percent=late_percent_sum // statement_count if statement_count >= _MIN_STATEMENT_COUNT else 0,
+        )
 
     async def _announce_edge(self, accountant: Endpoint) -> None:
-        endpoint = self._runtime.endpoint
         while True:
-            reports = [worker.report for worker in self._pool.list_serving_workers()]
-            listing = EdgeListing(
-                endpoint.name,
-                endpoint.host,
-                endpoint.port,
-                self.compute_spare_frame_rate(),
-                self._models.latest_version,
-                round(sum(report.frame_rate for report in reports)),
-                round(sum(report.max_frame_rate for report in reports)),
-            )
             with contextlib.suppress(DpsplitError):  # the polling of the policy reports an outage
-                for peer in await self._runtime.client.call_method(accountant, ANNOUNCE_EDGE, listing):
-                    self._peers[peer.name] = time.monotonic() + LISTING_LIFETIME_S, peer
+                for peer in await self._runtime.client.call_method(accountant, ANNOUNCE_EDGE, self._build_listing()):
+                    self._store_listing(peer)
             await asyncio.sleep(_ANNOUNCEMENT_INTERVAL_S)
+
+    def _store_listing(self, peer: EdgeListing) -> None:
+        announced_at_s = time.monotonic() - peer.age_ms / 1000
+        is_newest = peer.name not in self._peers or announced_at_s > self._peers[peer.name][0]
+        if is_newest and peer.name != self._runtime.name:
+            self._peers[peer.name] = announced_at_s, peer
 
     async def _follow_peer_versions(self) -> None:
         """An outdated edge moves its devices, so that they join rounds too. If they do not fit, it loads the model."""
         previous_error = ""
         while True:
-            await asyncio.sleep(_MOVE_INTERVAL_S)
+            await asyncio.sleep(_POLL_INTERVAL_S)
             frame_rate = sum(worker.report.frame_rate for worker in self._pool.list_serving_workers())
             if not self.is_outdated() or self._sum_spare_rates_of_peers() > frame_rate:
                 continue
@@ -113,18 +145,19 @@ class Balancer:
                     previous_error = str(error)
 
     async def _move_devices(self) -> None:
-        round_interval_s = self._runtime.configuration.rounds.interval_s
-        drain_fraction = min(1.0, max(_OUTDATED_MOVE_FRACTION, _SINGLE_STEP_INTERVAL_S / round_interval_s))
+        planner = MovePlanner()
         while True:
-            await asyncio.sleep(_MOVE_INTERVAL_S)
-            workers, peers = self._pool.list_serving_workers(), self._list_peers()
-            spare_rate = self._sum_spare_rates_of_peers()
-            excess_rates = [max(0.0, -worker.report.spare_frame_rate) for worker in workers]
-            movable_fraction = min(1.0, (spare_rate + self.compute_spare_frame_rate()) / max(1.0, sum(excess_rates)))
-            should_drain = self.is_outdated() and spare_rate > 0
-            utilization = sum(peer.frame_rate for peer in peers) / max(1, sum(peer.max_frame_rate for peer in peers))
-            for worker, excess_rate in zip(workers, excess_rates, strict=True):
-                frame_rate = worker.report.frame_rate
-                moved_rate = max(movable_fraction * excess_rate, should_drain * drain_fraction * frame_rate)
-                max_frame_rate = frame_rate - moved_rate if moved_rate or should_drain else math.inf
-                worker.client.send_command(RequestMoves(max_frame_rate, utilization))
+            await asyncio.sleep(_PLAN_INTERVAL_S)
+            workers = self._pool.list_serving_workers()
+            loads = list(map(_describe_load, workers, self._get_signed_spare_rates(workers)))
+            own = self._build_listing()
+            peers = self._list_peers(_MAX_OFFER_AGE_S)
+            self._load_limit.observe_listings(own, peers, time.monotonic())
+            for worker, command in zip(workers, planner.plan_moves(own, peers, loads, time.monotonic()), strict=True):
+                worker.client.send_command(command)
+
+
+def _describe_load(worker: WorkerState, spare_frame_rate: float) -> WorkerLoad:
+    standby_ids = worker.standby_session_ids
+    placements = {session_id: item for session_id, item in worker.placements.items() if session_id not in standby_ids}
+    return WorkerLoad(spare_frame_rate, placements)

@@ -22,11 +22,10 @@ from dpsplit.protocol.budget_messages import Grant
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.datagrams import (
     DEADLINE_MS,
-    EDGE_STOPPING,
     FEED_DEADLINE_S,
-    HEARTBEAT_REPLY_STRUCT,
     IDLE_REASON_PATTERN,
     MAX_EDGE_LATENCY_MS,
+    EdgeState,
     Kind,
     Status,
 )
@@ -48,6 +47,7 @@ def _write_reply_headers(
     statuses: NDArray[np.int64],
     sessions: Any,
     latest_version: int,
+    statement_number: int,
     is_edge_stopping: bool,
     now_s: float,
     status_counts: NDArray[np.int64],
@@ -62,7 +62,9 @@ def _write_reply_headers(
         reply.edge_latency_ms = max(0, min(latency_ms, MAX_EDGE_LATENCY_MS))
         reply.covered_total, reply.latest_version = session.covered_total, latest_version
         reply.invited_round = session.invited_round
-        reply.should_move = EDGE_STOPPING if is_edge_stopping else int(session.should_move)
+        reply.edge_state = EdgeState.STOPPING.value if is_edge_stopping else session.edge_state
+        reply.statement_number = statement_number
+        reply.offered_edge_key = session.offered_edge_key
         if request.kind == _RELEASE_KIND:
             status_counts[status] += 1
             latency_counts[reply.edge_latency_ms] += status == Status.OK.value
@@ -117,10 +119,7 @@ class DetectionService:
             if self.announcement.is_offloading_stopped:
                 statuses[:] = Status.STOPPED
             self._record_refusals(requests, indexes[~is_valid | (is_release & ~is_admitted)], statuses)
-            others, body = indexes[~is_admitted], HEARTBEAT_REPLY_STRUCT.pack(self.announcement.statement_number)
-            bodies = np.frombuffer(bytearray(body * len(others)), np.uint8).reshape(len(others), -1)
-            has_body = (headers["kind"][others] == Kind.HEARTBEAT.value) & is_valid[~is_admitted]
-            self._send_replies(requests, others, statuses, bodies, has_body * len(body))
+            self._send_replies(requests, indexes[~is_admitted], statuses)
         if is_admitted.any():
             self._run_releases(requests, indexes[is_admitted], statuses, model_indexes)
         return len(indexes)
@@ -245,6 +244,7 @@ class DetectionService:
             statuses,
             self._table.records,
             self.announcement.latest_version,
+            self.announcement.statement_number,
             self.announcement.is_edge_stopping,
             time.monotonic(),
             self.status_counts,

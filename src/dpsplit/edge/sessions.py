@@ -1,26 +1,23 @@
 """One worker's sessions, as records indexed by session identifier."""
 
-import math
 import time
 
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.edge.worker_messages import AddSession
-from dpsplit.protocol.datagrams import STANDBY_HEARTBEAT_INTERVAL_S
+from dpsplit.edge.worker_messages import AddSession, SetAdvertisement
+from dpsplit.protocol.datagrams import NO_EDGE_KEY, STANDBY_HEARTBEAT_INTERVAL_S, EdgeState
 
 MAX_SESSION_COUNT = 2**14
 # Per session and second. A device at 60 frames/s that retries every release stays below the limit.
 MAX_REQUEST_RATE = 200
-_SESSION_TIMEOUT_S, _STANDBY_TIMEOUT_S = 5.0, 2.5 * STANDBY_HEARTBEAT_INTERVAL_S
+_SESSION_TIMEOUT_S, _STANDBY_TIMEOUT_S = 5.0, 5 * STANDBY_HEARTBEAT_INTERVAL_S
 # A session is active if the edge ran a release of it within this time plus a few frame intervals, and if the device,
 # which sends heartbeats between frames, has not left.
 _ACTIVITY_TIMEOUT_S, _ACTIVITY_FRAME_COUNT = 3.0, 5
 _PRESENCE_TIMEOUT_S = 2.0
 # Capacity stays reserved for a present device this long after its session's start or its last release.
 _RESERVATION_TIMEOUT_S = 300.0
-# A device that has not moved within this time may be unable to, so others are asked as well.
-_MOVE_TIMEOUT_S = 4.0
 
 _UNKNOWN_REASON = "unknown"
 _RECORD_DTYPE = np.dtype(
@@ -29,7 +26,9 @@ _RECORD_DTYPE = np.dtype(
         ("is_standby", np.bool_),  # it reserves no capacity, until a request with an epoch ends that state
         ("is_from_other_district", np.bool_),
         ("has_request", np.bool_),
-        ("should_move", np.bool_),
+        ("edge_state", np.uint8),
+        ("offered_edge_key", np.uint32),
+        ("late_percent", np.uint8),  # as the device last stated it
         ("invited_round", np.uint32),
         ("epoch", np.uint32),  # 0 until the device gives its counting to this session
         ("request_count", np.int32),  # in the current rate window
@@ -44,7 +43,7 @@ _RECORD_DTYPE = np.dtype(
         ("remaining_ms", np.int64),
         ("fps", np.float64),
         ("start_s", np.float64),
-        ("move_request_s", np.float64),
+        ("measured_frame_rate", np.float64),  # of the requests in the previous rate window
     ],
     align=True,
 )
@@ -57,7 +56,6 @@ class SessionTable:
         self.sessions: dict[int, AddSession] = {}
         self._idle_reasons: dict[int, tuple[str, float]] = {}  # the latest one of each session, with its time
         self.records = np.zeros(MAX_SESSION_COUNT, _RECORD_DTYPE)
-        self._random = np.random.default_rng()
 
     def add_session(self, command: AddSession) -> None:
         self.sessions[command.session_id] = command
@@ -89,11 +87,14 @@ class SessionTable:
         return session_ids[is_recent & ~records["is_standby"][session_ids]]
 
     def compute_reserved_frame_rate(self, now_s: float) -> float:
-        """Return the declared frames/s. Unlike a measured rate, it includes devices that are new or have backed off."""
+        """Return the declared frames/s, which include devices that are new or have backed off, or any higher rate.
+
+        A device that has left counts in neither, so an edge that sheds load sees each departure at once.
+        """
         session_ids, records = self._list_present_ids(now_s), self.records
         idle_durations_s = now_s - np.maximum(records["start_s"][session_ids], records["last_release_s"][session_ids])
         rates = records["fps"][session_ids[idle_durations_s < _RESERVATION_TIMEOUT_S]]
-        return float(rates.clip(max=MAX_REQUEST_RATE).sum())
+        return float(max(rates.clip(max=MAX_REQUEST_RATE).sum(), records["measured_frame_rate"][session_ids].sum()))
 
     def split_by_activity(self, now_s: float) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
         """Return the sessions that offload, and those whose device is present and offloads nothing."""
@@ -113,19 +114,10 @@ class SessionTable:
             reasons[session_id] = reason if time_s > self.records["last_release_s"][session_id] else _UNKNOWN_REASON
         return reasons
 
-    def request_moves(self, fraction: float, now_s: float) -> None:
-        """Ask `fraction` of the sessions, and no others, to move: active ones first, and other districts first.
-
-        Those asked recently come before all others. They may have left, so a repeated request moves no further device.
-        """
-        should_move, request_times_s = self.records["should_move"], self.records["move_request_s"]
-        if not fraction:
-            should_move[:] = False
-            return
-        session_ids = self._random.permutation(self._list_present_ids(now_s))
-        is_moving = should_move[session_ids] & (now_s - request_times_s[session_ids] < _MOVE_TIMEOUT_S)
-        is_idle = now_s - self.records["last_release_s"][session_ids] > _RESERVATION_TIMEOUT_S
-        order = np.lexsort((~self.records["is_from_other_district"][session_ids], is_idle, ~is_moving))
-        request_times_s[session_ids[~is_moving]] = now_s
-        should_move[:] = False
-        should_move[session_ids[order[: math.ceil(fraction * len(order))]]] = True
+    def set_advertisement(self, command: SetAdvertisement) -> None:
+        session_ids, records = self.list_session_ids(), self.records
+        offered_keys = np.array(command.offered_edge_keys or [NO_EDGE_KEY], np.uint32)
+        records["edge_state"][session_ids] = EdgeState.OPEN if command.has_spare_capacity else EdgeState.FULL
+        records["offered_edge_key"][session_ids] = offered_keys[session_ids % len(offered_keys)]
+        records["edge_state"][list(command.target_keys)] = EdgeState.SHEDDING
+        records["offered_edge_key"][list(command.target_keys)] = list(command.target_keys.values())

@@ -6,6 +6,8 @@ import select
 import socket
 import time
 
+import numpy as np
+
 from dpsplit.common.child_process import ParentConnection
 from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.edge import admission, worker_messages
@@ -18,6 +20,7 @@ from dpsplit.edge.served_models import ServedModels
 from dpsplit.edge.sessions import SessionTable
 from dpsplit.edge.warm_up import measure_head_duration_s
 from dpsplit.edge.worker_messages import WorkerReport
+from dpsplit.protocol.datagrams import EdgeState
 
 # An idle worker wakes this often, so that it notices its own stalls.
 _POLL_TIMEOUT_S = 0.02
@@ -71,21 +74,16 @@ class Worker:
     def _end_rate_window(self, now_s: float) -> None:
         active_ids, _ = self._table.split_by_activity(now_s)
         self.service.load.end_rate_window(now_s - self._window_start_s, self._table.records["remaining_ms"][active_ids])
+        self._table.records["measured_frame_rate"] = self._table.records["request_count"] / (
+            now_s - self._window_start_s
+        )
         self._table.records["request_count"], self._window_start_s = 0, now_s
         self._close_sessions(self._table.list_expired_ids(now_s).tolist())
         if now_s - self._last_command_s > _COMMAND_TIMEOUT_S:
-            self._table.request_moves(1, now_s)
+            self._table.records["edge_state"] = EdgeState.SHEDDING
         self._silent_window_count += 1
         if self._silent_window_count > _MAX_SILENT_WINDOW_COUNT:
             self._close_sessions(self._table.list_session_ids().tolist())
-
-    def _compute_frame_rate(self, now_s: float) -> float:
-        return max(self.service.load.frame_rate, self._table.compute_reserved_frame_rate(now_s))
-
-    def _request_moves(self, max_frame_rate: float) -> None:
-        frame_rate = self._compute_frame_rate(now_s := time.monotonic())
-        kept_fraction = max_frame_rate / frame_rate if frame_rate > max_frame_rate else float(max_frame_rate > 0)
-        self._table.request_moves(1 - kept_fraction, now_s)
 
     def _close_sessions(self, session_ids: list[int]) -> None:
         self._feed.close_sessions(session_ids)
@@ -113,8 +111,8 @@ class Worker:
                 self._models.add_model(command)
             case worker_messages.SetAnnouncement():
                 self.service.announcement = command
-            case worker_messages.RequestMoves():
-                self._request_moves(command.max_frame_rate)
+            case worker_messages.SetAdvertisement():
+                self._table.set_advertisement(command)
                 self.service.load.target_utilization = compute_target_utilization(command.fleet_utilization)
             case worker_messages.CollectReport():
                 return self._collect_report()
@@ -125,7 +123,7 @@ class Worker:
     def _collect_report(self) -> WorkerReport:
         service, table, now_s = self.service, self._table, time.monotonic()
         active_ids, idle_reasons = table.split_by_activity(now_s)[0], table.list_idle_reasons(now_s)
-        frame_rate = self._compute_frame_rate(now_s)
+        frame_rate = table.compute_reserved_frame_rate(now_s)
         report = WorkerReport(
             closed_session_ids=self._closed_session_ids,
             # An identifier is reused only after this report, so its record is intact.
@@ -140,6 +138,7 @@ class Worker:
             other_district_session_count=int(table.records["is_from_other_district"][active_ids].sum()),
             idle_reasons={table.sessions[index].device_id: reason for index, reason in idle_reasons.items()},
             frame_rate=frame_rate,
+            late_percent=int(np.median(table.records["late_percent"][active_ids])) if len(active_ids) else 0,
             max_frame_rate=1 / service.load.frame_duration_s,
             spare_frame_rate=service.load.compute_spare_frame_rate(frame_rate, now_s),
             slowness=service.load.describe_slowness(now_s),

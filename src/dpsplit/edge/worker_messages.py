@@ -55,8 +55,12 @@ class SetAnnouncement(Struct):
     is_edge_stopping: bool = False
 
 
-class RequestMoves(Struct):
-    max_frame_rate: float  # the worker asks the devices beyond this load to move
+class SetAdvertisement(Struct):
+    """What the replies of a worker tell its devices, until the next such command."""
+
+    has_spare_capacity: bool
+    offered_edge_keys: list[int] = []  # a session gets the item at its identifier, modulo their number
+    target_keys: dict[int, int] = {}  # by the identifier of each session that must move: the edge that it is offered
     fleet_utilization: float = 0.0
 
 
@@ -71,7 +75,7 @@ Command = (
     | SetInvitations
     | LoadModel
     | SetAnnouncement
-    | RequestMoves
+    | SetAdvertisement
     | CollectReport
     | FeedCommand
 )
@@ -91,7 +95,8 @@ class WorkerReport(Struct):
     active_session_count: int = 0
     other_district_session_count: int = 0
     idle_reasons: dict[str, str] = {}  # by device
-    frame_rate: float = 0.0  # the reserved or the measured one, whichever is higher
+    frame_rate: float = 0.0  # of the present primary sessions: the declared or the measured one, whichever is higher
+    late_percent: int = 0  # the median of what the active sessions state
     max_frame_rate: float = 0.0  # the capacity
     spare_frame_rate: float = 0.0  # negative if devices should move
     slowness: str = ""  # why the worker is slow

@@ -129,7 +129,7 @@ class WorkerPool:
         if request.is_standby and is_primary:  # the device may have opened it after sending this request
             raise UnavailableError(f"the edge {self._runtime.name} holds the primary session of {device.name}")
         worker = self._select_worker(request)
-        session_id = worker.allocate_session_id(device.name, request.camera.fps, is_standby=request.is_standby)
+        session_id = worker.allocate_session_id(device.name, request)
         key = secrets.token_bytes(32)
         if previous:
             self._close_session(device.name)
@@ -207,7 +207,7 @@ class WorkerPool:
     def _select_worker(self, request: OpenSessionRequest) -> WorkerState:
         if not (workers := self.list_serving_workers()):
             raise UnavailableError(f"the edge {self._runtime.name} cannot serve: {'; '.join(self.list_problems())}")
-        if request.is_standby:
+        if request.is_standby and not request.is_optional:  # an optional standby is about to take over
             return min(workers, key=lambda item: (item.is_unreachable, len(item.standby_session_ids)))
         fps, is_from_other_district = request.camera.fps, request.home_edge != self._runtime.name
         spare_workers = [

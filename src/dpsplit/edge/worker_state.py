@@ -6,9 +6,11 @@ import time
 
 from dpsplit.common.errors import UnavailableError
 from dpsplit.edge.load import MAX_TARGET_UTILIZATION
+from dpsplit.edge.move_planner import Placement
 from dpsplit.edge.sessions import MAX_SESSION_COUNT
 from dpsplit.edge.worker_client import WorkerClient
 from dpsplit.edge.worker_messages import CollectReport, WorkerReport
+from dpsplit.protocol.messages import OpenSessionRequest
 
 # A worker that has stalled for this long gets no new session, and nothing waits for it.
 MAX_STALL_S = 1.5
@@ -23,6 +25,7 @@ class WorkerState:
         self.report = WorkerReport()
         self.device_ids: dict[int, str] = {}  # by session identifier, until the worker reports the session closed
         self.standby_session_ids: set[int] = set()
+        self.placements: dict[int, Placement] = {}  # by session identifier, like `device_ids`
         self._free_session_ids: list[int] = []
         self._unreported_frame_rate = 0.0  # of the sessions that were added after `report`
         self._unreached_times_s: collections.deque[float] = collections.deque(maxlen=_UNREACHED_SESSION_COUNT)
@@ -51,20 +54,22 @@ class WorkerState:
             return not self.report.slowness and self.planned_frame_rate + fps <= max_frame_rate
         return fps <= self.spare_frame_rate
 
-    def allocate_session_id(self, device_id: str, fps: float, *, is_standby: bool) -> int:
+    def allocate_session_id(self, device_id: str, request: OpenSessionRequest) -> int:
         if len(self.device_ids) >= MAX_SESSION_COUNT:
             raise UnavailableError(f"the worker has reached its limit of {MAX_SESSION_COUNT} sessions")
         session_id = heapq.heappop(self._free_session_ids) if self._free_session_ids else len(self.device_ids)
         self.device_ids[session_id] = device_id
-        if is_standby:
+        self.placements[session_id] = Placement(request.camera.fps, request.home_edge, time.monotonic())
+        if request.is_standby:
             self.standby_session_ids.add(session_id)
-        else:
-            self._unreported_frame_rate += fps
+        if request.is_optional or not request.is_standby:
+            self._unreported_frame_rate += request.camera.fps
         return session_id
 
     def release_session_id(self, session_id: int) -> str:
         heapq.heappush(self._free_session_ids, session_id)
         self.standby_session_ids.discard(session_id)
+        del self.placements[session_id]
         return self.device_ids.pop(session_id)
 
     async def collect_report(self, *, max_stall_s: float) -> WorkerReport:

@@ -6,13 +6,14 @@ The envelope's first byte is the session's protocol version, in every version of
 """
 
 import enum
+import functools
+import hashlib
 import struct
 from typing import Annotated, NamedTuple
 
 import numpy as np
 
-# A session uses the highest version that both of its ends support. Release 0.2 has version 1.
-MIN_PROTOCOL_VERSION = PROTOCOL_VERSION = 2
+MIN_PROTOCOL_VERSION = PROTOCOL_VERSION = 3
 DEADLINE_MS = 150
 # An edge with spare capacity runs a release for the feed until it has waited this long, although its reply is late.
 FEED_DEADLINE_S = 1.0
@@ -25,17 +26,18 @@ TIMESTAMP_MODULUS = 2**32
 REPLAY_WINDOW_SIZE = 64
 DIGEST_PREFIX_BYTES = 8
 HEARTBEAT_INTERVAL_S = 0.5
-STANDBY_HEARTBEAT_INTERVAL_S = 10.0
-EDGE_STOPPING = 2  # the value of `should_move` in the replies of an edge that stops within seconds
+STANDBY_HEARTBEAT_INTERVAL_S = 5.0
+MAX_ROUND_TRIP_MS = 2**16 - 1
+NO_EDGE_KEY = 0  # the `offered_edge_key` of an edge that knows of no spare capacity
 IDLE_REASON_PATTERN = rb"[a-z_]{1,32}"
 NO_VIDEO_REASON = "no_video"
 
 
 class Kind(enum.IntEnum):
     RELEASE = 1  # the body is a payload, and the reply's body is the edge's detections
-    # The body is empty, or a signed grant that the edge has not acknowledged. The reply's is HEARTBEAT_REPLY_STRUCT.
-    HEARTBEAT = 2
+    HEARTBEAT = 2  # the body is empty, or a signed grant that the edge has not acknowledged
     IDLE_REASON = 3  # the body names why the device releases nothing, and matches IDLE_REASON_PATTERN
+    CLOSE = 4  # the device has left the session, whose capacity is free at once
 
 
 class Status(enum.IntEnum):
@@ -49,6 +51,16 @@ class Status(enum.IntEnum):
     NOT_COVERED = 5
     MALFORMED = 6
     STOPPED = 7
+    UNVERIFIED_ADDRESS = 8  # the request has an outdated `address_token`, and is smaller than its reply
+
+
+class EdgeState(enum.IntEnum):
+    """What an edge advertises to one session."""
+
+    OPEN = 0  # the session's worker has spare capacity
+    FULL = 1  # it has none, so a device must not choose this edge
+    SHEDDING = 2  # it asks this device to move, to the offered edge if there is one
+    STOPPING = 3  # it stops within seconds
 
 
 # Unsigned integers, with their sizes in bytes.
@@ -68,7 +80,8 @@ class RequestHeader(NamedTuple):
     """With the device and incarnation of the session, `sequence` identifies a release.
 
     `session_epoch` rises whenever the device gives its counting to another session. It is 0 in a request that the
-    session must not count, such as a hedged release. The last two fields may differ between a release's transmissions.
+    session must not count, such as a hedged release. The fields from `session_epoch` on may differ between a
+    release's transmissions. The device's measurements derive from the times of replies, never from a result.
     """
 
     kind: UInt8
@@ -78,10 +91,15 @@ class RequestHeader(NamedTuple):
     cumulative_spend: UInt64 = 0
     timestamp_ms: UInt32 = 0  # on the source's own time axis, modulo TIMESTAMP_MODULUS
     session_epoch: UInt32 = 0
-    remaining_ms: UInt8 = 0
+    remaining_ms: UInt8 = 0  # from the arrival at the edge until the reply must leave; 0 if only the feed needs it
+    address_token: UInt16 = 0  # that of the session's latest reply
+    round_trip_ms: UInt16 = 0  # smoothed, without the time on the edge; 0 before the first measurement
+    late_percent: UInt8 = 0  # of the session's recent releases, those that were not served before their deadline
 
 
 class ReplyHeader(NamedTuple):
+    """It is no larger than a request's header. Only the reply to a release has a body."""
+
     kind: UInt8
     sequence: UInt64
     status: UInt8
@@ -89,7 +107,10 @@ class ReplyHeader(NamedTuple):
     covered_total: UInt64
     latest_version: UInt32
     invited_round: UInt32  # 0 if the device is not invited to an open round
-    should_move: UInt8 = False  # the edge is overloaded or unhealthy, and asks this device to try another
+    edge_state: UInt8 = EdgeState.OPEN
+    address_token: UInt16 = 0  # changes with the address to which the edge replies
+    statement_number: UInt64 = 0  # the `device_number` of the edge's fleet statement
+    offered_edge_key: UInt32 = NO_EDGE_KEY  # of an edge that was drawn in proportion to its spare capacity
 
 
 def _build_layout(header_type: type) -> tuple[struct.Struct, np.dtype[np.void]]:
@@ -101,11 +122,16 @@ def _build_layout(header_type: type) -> tuple[struct.Struct, np.dtype[np.void]]:
 ENVELOPE_STRUCT, ENVELOPE_DTYPE = _build_layout(Envelope)
 REQUEST_STRUCT, REQUEST_DTYPE = _build_layout(RequestHeader)
 REPLY_STRUCT, REPLY_DTYPE = _build_layout(ReplyHeader)
-HEARTBEAT_REPLY_STRUCT = struct.Struct("<Q")  # the `device_number` of the edge's fleet statement
 
 
 def get_digest_prefix(digest: bytes) -> int:
     return int.from_bytes(digest[:DIGEST_PREFIX_BYTES], "little")
+
+
+@functools.lru_cache(maxsize=4096)
+def compute_edge_key(edge_name: str) -> int:
+    """Return the number by which replies name an edge. It is never `NO_EDGE_KEY`."""
+    return int.from_bytes(hashlib.sha256(edge_name.encode()).digest()[:4]) or 1
 
 
 class ReplayWindow:

@@ -43,6 +43,9 @@ class EdgeListing(Struct, frozen=True, array_like=True):
     latest_version: Count
     frame_rate: Count = 0
     max_frame_rate: Count = 0  # the capacity
+    excess_frame_rate: Count = 0  # the load that it needs to shed
+    late_percent: Count = 0  # the median of what its devices state
+    age_ms: Count = 0  # since the announcement; the accountant sets it
 
 
 # Served by the accountants.

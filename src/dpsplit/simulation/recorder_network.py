@@ -149,7 +149,7 @@ class _RecordingChannel:
 
     def send_message(self, plaintext: bytes) -> None:
         header = plaintext if len(plaintext) >= REQUEST_STRUCT.size else _MALFORMED_HEADER
-        kind, sequence, digest_prefix, cost, spend, _, _, remaining_ms = REQUEST_STRUCT.unpack_from(header)
+        kind, sequence, digest_prefix, cost, spend, _, _, remaining_ms, *_ = REQUEST_STRUCT.unpack_from(header)
         body = plaintext[REQUEST_STRUCT.size :]
         self._append_record(
             RecordKind.REQUEST,
@@ -169,7 +169,7 @@ class _RecordingChannel:
 
     def receive_message(self, plaintext: bytes) -> None:
         header = plaintext if len(plaintext) >= REPLY_STRUCT.size else _MALFORMED_HEADER
-        kind, sequence, status, edge_latency_ms, covered_total, latest_version, _, _ = REPLY_STRUCT.unpack_from(header)
+        kind, sequence, status, edge_latency_ms, covered_total, latest_version, *_ = REPLY_STRUCT.unpack_from(header)
         self._network.latest_reply_body = body = plaintext[REPLY_STRUCT.size :]
         self._append_record(
             RecordKind.REPLY,

@@ -1,0 +1,182 @@
+"""Which devices an edge asks to move, and where to. No I/O.
+
+Every edge plans alone, from the listings of all edges. Each takes only its share of another's spare capacity, so the
+plans fit together without an agreement. A device moves for one of two reasons:
+
+- Its worker has an excess. Devices of other districts leave first. Moves that are under way count against the excess,
+  so an edge sheds that much and no more.
+- Its home edge has spare capacity again. The device itself never asks that edge.
+
+A request is only an offer: the device probes the other edge first. journal/sessions-and-moves.md has the measurements.
+"""
+
+import collections
+import dataclasses
+import math
+import random
+import statistics
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+from dpsplit.edge.worker_messages import SetAdvertisement
+from dpsplit.protocol.datagrams import compute_edge_key
+from dpsplit.protocol.edge_messages import EdgeListing
+
+# A device that has not moved within this time may be unable to, so another one is asked in its place.
+MOVE_TIMEOUT_S = 2.0
+# A move shows in its target's listing after this time. Until then, it counts against that edge's spare capacity.
+_LISTING_DELAY_S = 2.5
+# A device is asked to return to its home edge at most this often, and not earlier after its arrival.
+RETURN_INTERVAL_S = 20.0
+# Devices return at this fraction of their home edge's capacity per `_LISTING_DELAY_S`.
+_MAX_RETURN_FRACTION = 0.2
+# The length of the table from which a worker's sessions take their offers.
+_OFFER_COUNT = 256
+# An edge lags if its median device misses this many more percent of its deadlines than those of the median edge.
+_MIN_LAG_PERCENT = 5
+# A shorter lag may be a stall of the devices' network.
+_MIN_LAG_DURATION_S = 2.0
+# After a lag, the load that an edge accepts grows quadratically, and reaches its capacity after this time.
+_LAG_RECOVERY_S = 180.0
+
+
+@dataclasses.dataclass(slots=True)
+class Placement:
+    """A session on a worker."""
+
+    fps: float
+    home_edge: str
+    opened_at_s: float
+    asked_at_s: float = -math.inf  # to move
+    target_edge: str = ""
+
+
+class WorkerLoad(NamedTuple):
+    spare_frame_rate: float  # negative if the worker has an excess
+    placements: Mapping[int, Placement]  # of the primary sessions, by identifier
+
+
+class _Move(NamedTuple):
+    asked_at_s: float
+    target_edge: str
+    fps: float
+
+
+class LoadLimit:
+    """The load at which an edge's devices were last late, for a cause that its workers cannot see.
+
+    A queue in the host's network or hypervisor shows only in what the devices state. They leave such an edge by
+    themselves, and this limit keeps it from inviting them back to the same load.
+    """
+
+    def __init__(self) -> None:
+        self._lagging_since_s = math.inf
+        self._lagged_at_s = -math.inf
+        self._frame_rate = 0.0
+
+    def observe_listings(self, own: EdgeListing, peers: Sequence[EdgeListing], now_s: float) -> None:
+        usual_percent = statistics.median_low([peer.late_percent for peer in peers] or [own.late_percent])
+        is_lagging = own.late_percent >= usual_percent + _MIN_LAG_PERCENT
+        self._lagging_since_s = min(self._lagging_since_s, now_s) if is_lagging else math.inf
+        if now_s >= self._lagging_since_s + _MIN_LAG_DURATION_S:
+            self._lagged_at_s = now_s
+            self._frame_rate = own.frame_rate
+
+    def compute_max_spare_rate(self, frame_rate: float, max_frame_rate: float, now_s: float) -> float:
+        recovered_fraction = ((now_s - self._lagged_at_s) / _LAG_RECOVERY_S) ** 2
+        if recovered_fraction >= 1:
+            return math.inf
+        return max(0.0, self._frame_rate + recovered_fraction * max_frame_rate - frame_rate)
+
+
+class MovePlanner:
+    def __init__(self) -> None:
+        self._recent_moves: collections.deque[_Move] = collections.deque()
+        self._returns_planned_at_s = -math.inf
+
+    def plan_moves(
+        self, own: EdgeListing, peers: Sequence[EdgeListing], workers: Sequence[WorkerLoad], now_s: float
+    ) -> list[SetAdvertisement]:
+        """Return one command for each of `workers`. `peers` are the other running edges."""
+        edges = [own, *peers]
+        total_excess_rate = sum(edge.excess_frame_rate for edge in edges)
+        share = own.excess_frame_rate / total_excess_rate if total_excess_rate else 1.0
+        available_rates = {peer.name: share * peer.spare_frame_rate for peer in peers}
+        available_rates[own.name] = own.spare_frame_rate  # of its other workers
+        while self._recent_moves and now_s >= self._recent_moves[0].asked_at_s + _LISTING_DELAY_S:
+            self._recent_moves.popleft()
+        for move in self._recent_moves:
+            available_rates[move.target_edge] = available_rates.get(move.target_edge, 0) - move.fps
+        for worker in workers:
+            if worker.spare_frame_rate < 0:
+                self._shed_excess(worker, own.name, available_rates, now_s)
+        if now_s >= self._returns_planned_at_s + _LISTING_DELAY_S:
+            self._returns_planned_at_s = now_s
+            self._return_devices(workers, peers, available_rates, now_s)
+        offered_keys = _draw_offers(peers)
+        utilization = sum(edge.frame_rate for edge in edges) / max(1, sum(edge.max_frame_rate for edge in edges))
+        return [
+            SetAdvertisement(
+                has_spare_capacity=min(worker.spare_frame_rate, own.spare_frame_rate) > 0,
+                offered_edge_keys=offered_keys,
+                target_keys={
+                    session_id: compute_edge_key(placement.target_edge)
+                    for session_id, placement in worker.placements.items()
+                    if now_s < placement.asked_at_s + MOVE_TIMEOUT_S
+                },
+                fleet_utilization=utilization,
+            )
+            for worker in workers
+        ]
+
+    def _shed_excess(self, worker: WorkerLoad, own_name: str, available_rates: dict[str, float], now_s: float) -> None:
+        excess_rate = -worker.spare_frame_rate
+        candidates = []
+        for placement in worker.placements.values():
+            if now_s < placement.asked_at_s + MOVE_TIMEOUT_S:
+                excess_rate -= placement.fps
+            else:
+                candidates.append(placement)
+        random.shuffle(candidates)
+        candidates.sort(key=lambda item: (max(item.asked_at_s, now_s - RETURN_INTERVAL_S), item.home_edge == own_name))
+        for placement in candidates:
+            rates = {name: rate for name, rate in available_rates.items() if rate > 0}
+            if excess_rate <= 0 or not rates:
+                return
+            preferred_edges = [name for name in (placement.home_edge, own_name) if name in rates]
+            target_edge = (preferred_edges or random.choices(list(rates), list(rates.values())))[0]
+            self._request_move(placement, target_edge, now_s)
+            available_rates[target_edge] -= placement.fps
+            excess_rate -= placement.fps
+
+    def _return_devices(
+        self,
+        workers: Sequence[WorkerLoad],
+        peers: Sequence[EdgeListing],
+        available_rates: dict[str, float],
+        now_s: float,
+    ) -> None:
+        """Every other edge may hold devices of a district, so each takes an equal share of its spare capacity."""
+        return_rates = {
+            peer.name: min(available_rates[peer.name], _MAX_RETURN_FRACTION * peer.max_frame_rate) / len(peers)
+            for peer in peers
+        }
+        guests = [item for worker in workers for item in worker.placements.values() if item.home_edge in return_rates]
+        for placement in sorted(guests, key=lambda item: item.asked_at_s):
+            is_due = now_s >= max(placement.opened_at_s, placement.asked_at_s) + RETURN_INTERVAL_S
+            if is_due and return_rates[placement.home_edge] > 0:
+                if return_rates[placement.home_edge] >= random.random() * placement.fps:  # unbiased rounding
+                    self._request_move(placement, placement.home_edge, now_s)
+                return_rates[placement.home_edge] -= placement.fps
+
+    def _request_move(self, placement: Placement, target_edge: str, now_s: float) -> None:
+        placement.asked_at_s = now_s
+        placement.target_edge = target_edge
+        self._recent_moves.append(_Move(now_s, target_edge, placement.fps))
+
+
+def _draw_offers(peers: Sequence[EdgeListing]) -> list[int]:
+    spare_rates = [peer.spare_frame_rate for peer in peers]
+    if not any(spare_rates):
+        return []
+    return random.choices([compute_edge_key(peer.name) for peer in peers], spare_rates, k=_OFFER_COUNT)
