@@ -56,7 +56,7 @@ class ReplayingDevice:
         self.sizes_bytes = {"primary": 0, "standby": 0}
         self._first_edge, self._is_link_slow = connector.configuration.edges[0], False
         budget = Budget(LIMITS, fps=MEAN_FPS, is_recorded=False)
-        budget.grant = connector.sign_grant(self.runtime.name)
+        budget.grant = connector.sign_grant(self.runtime)
         self._sessions, self._backoff = (
             session_pair.SessionPair(budget, self._actions, CAPTURE_LEAD_S),
             OverloadBackoff(),

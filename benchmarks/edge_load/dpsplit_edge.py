@@ -15,7 +15,6 @@ from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.launcher.processes import run_servers
 from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
 from dpsplit.protocol import budget_messages, messages
-from dpsplit.protocol.datagrams import PROTOCOL_VERSION
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import Signed, Signer
 from dpsplit.transport.runtime import Runtime
@@ -42,17 +41,18 @@ class EdgeConnector:
             )
         return Runtime(self.configuration, Role.DEVICE, name)
 
-    def sign_grant(self, device_id: str) -> Signed:
+    def sign_grant(self, device: Runtime) -> Signed:
         """Return the grant of a new run, since an edge remembers what the device's previous run has spent."""
         accountant = Runtime(self.configuration, Role.ACCOUNTANT, self.configuration.accountants[0].name)
-        grant = budget_messages.Grant(device_id, time.time_ns() // 10**6, 2**60)
+        key = budget_messages.CertifiedKey.from_digest(
+            device.credentials.identity.key_digest, device.credentials.expires_at_s
+        )
+        grant = budget_messages.Grant(device.name, time.time_ns() // 10**6, 2**60, key=key)
         return Signer(accountant.credentials).sign_statement(grant)
 
     async def __call__(self, device_index: int, on_reply: Callable[[bytes], None]) -> Send:
         runtime, edge = self.build_runtime(device_index), self.configuration.edges[0]
-        request = messages.OpenSessionRequest(
-            self.sign_grant(runtime.name), edge.name, CAMERA, protocol_version=PROTOCOL_VERSION
-        )
+        request = messages.OpenSessionRequest(self.sign_grant(runtime), edge.name, CAMERA)
         ticket = await runtime.client.call_method(edge, messages.OPEN_SESSION, request, timeout_s=60)
         await runtime.client.close()
         return runtime.network.open_channel(edge, ticket, on_reply, lambda: None).send_message

@@ -4,13 +4,12 @@ import time
 
 import pytest
 from cryptography.hazmat.primitives.serialization import Encoding
-from msgspec.structs import replace
 
-from dpsplit.accountant import ledger, server
+from dpsplit.accountant import server
 from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.pki.authority import Authority
-from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.protocol import budget_messages
+from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.transport import datagram_client
 from tests.pki.test_certificate_expiry import issue_credentials, shift_clock
@@ -44,11 +43,17 @@ async def test_accountant_refuses_a_device_until_it_shows_a_renewed_certificate(
         assert (await operator.read_accounts())["camera"].feature_spend == 16_000
 
 
-def test_stated_expiry_counts_only_until_a_device_has_run_this_release(deployment):
-    account = ledger.create_account("camera", bytes(32), build_default_plan(deployment.configuration))
-    for expires_at_s, credential_number, admitted_until_s in (100, 0, 100), (200, 0, 200), (300, 1, 300), (400, 0, 300):
-        request = budget_messages.OpenIncarnationRequest(account.incarnation, expires_at_s.to_bytes(32))
-        request = replace(request, certificate_expires_at_s=expires_at_s, credential_number=credential_number)
-        account = ledger.open_incarnation(account, request)
-        assert not ledger.is_certificate_expired(account, admitted_until_s)
-        assert ledger.is_certificate_expired(account, admitted_until_s + 1)
+async def test_grant_names_the_key_and_its_verified_expiry(deployment):
+    issue_credentials(deployment, Role.DEVICE, "camera", lifetime_days=1)
+    async with serve_account_roles(deployment, [Role.ACCOUNTANT]):
+        await enroll_devices(deployment, ["camera"])
+        issue_credentials(deployment, Role.DEVICE, "camera", lifetime_days=2)
+        run = DeviceRun(deployment.build_runtime(Role.DEVICE, "camera"))
+        credentials = run.runtime.credentials
+        with pytest.raises(UnavailableError, match="outdated"):
+            await run.open_incarnation(certificate_expires_at_s=credentials.expires_at_s + 1)
+        await run.open_incarnation(certificate_expires_at_s=credentials.expires_at_s)
+        _, response = await run.reserve_budget(16_000)
+    key = decode_message(response.grant.body, budget_messages.Grant).key
+    assert key.has_digest(credentials.identity.key_digest)
+    assert key.expires_at_s == credentials.expires_at_s

@@ -94,17 +94,17 @@ async def test_largest_request_fits_into_one_datagram(deployment, device_run):
     name, digest, count = "n" * 63, bytes(32), 2**63 - 1
     await enroll_devices(deployment, [name])
     statements = (
-        budget_messages.Grant(name, *[count] * 4),
+        budget_messages.Grant(name, *[count] * 4, budget_messages.CertifiedKey.from_digest(digest, 2**35)),
         messages.ModelVersion(count, digest, count, "rollback", count, digest, count),
     )
     stored_grant, stored_version = (Signed(encode_message(statement), bytes(64)) for statement in statements)
-    response = await DeviceRun(deployment.build_runtime(Role.DEVICE, name)).open_incarnation(
+    device = deployment.build_runtime(Role.DEVICE, name)
+    response = await DeviceRun(device).open_incarnation(
         digest,
         **dict.fromkeys(["file_id", "rgb_source_id", "board_id", "hardware_id"], digest),
         settings=CameraSettings("balanced", count, count, 29.97, "v" * 64),
-        certificate_expires_at_s=2**35,
+        certificate_expires_at_s=device.credentials.expires_at_s,
         credential_number=2**16 - 1,
-        follows_profile=True,
         stored_grant=stored_grant,
         stored_version=stored_version,
     )

@@ -100,7 +100,7 @@ def encode_clean_values(histories):
 def test_only_the_leaking_devices_packets_hold_canaries_or_clean_values(tmp_path):
     capture_simulation(tmp_path, SCENARIO, leaking_device_id=LEAKING_DEVICE_ID)
     connections = decrypt_connections(tmp_path)
-    datagrams = decrypt_datagrams(tmp_path, connections)
+    datagrams = decrypt_datagrams(tmp_path)
     run_record = read_run_record(tmp_path / "output/history")
     histories = [
         load_device_history(tmp_path / "output/history", device, run_record, Summary()) for device in run_record.devices
@@ -111,7 +111,7 @@ def test_only_the_leaking_devices_packets_hold_canaries_or_clean_values(tmp_path
     messages += [("datagram", item.connection, item.plaintext) for item in datagrams]
     links = {frozenset(item.names & ROLE_NAMES) for _, item, content in messages if content}
     assert links >= EXPECTED_LINKS
-    for marker in (b"POST /v2/send_upload", b"GET /raft/stream/msgapp", b"accounts/camera-"):
+    for marker in (b"POST /v3/send_upload", b"GET /raft/stream/msgapp", b"accounts/camera-"):
         assert any(marker in content for _, _, content in messages), marker
 
     findings = set()

@@ -1,14 +1,16 @@
 import asyncio
+import time
 
 import aiohttp
 import pytest
+from msgspec import structs
 
-from dpsplit.common.errors import FencedError, InvalidInputError, PermissionDeniedError, UnavailableError
+from dpsplit.common.errors import FencedError, PermissionDeniedError, UnavailableError
 from dpsplit.protocol import budget_messages, messages
-from dpsplit.protocol.datagrams import PROTOCOL_VERSION
 from dpsplit.protocol.edge_messages import GET_EDGE_STATUS
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import Signed, Signer
+from tests.support.accountant import describe_key
 from tests.support.camera_description import CAMERA
 from tests.support.detection import DetectionCluster
 
@@ -19,14 +21,15 @@ async def cluster(tmp_path):
         yield cluster
 
 
-def sign_grant(cluster, device_id, incarnation=1, role=Role.ACCOUNTANT):
+def sign_grant(cluster, device_id, incarnation=1, role=Role.ACCOUNTANT, **fields):
+    key = describe_key(cluster.deployment.build_runtime(Role.DEVICE, device_id))
     return Signer(cluster.deployment.build_runtime(role).credentials).sign_statement(
-        budget_messages.Grant(device_id, incarnation, 10)
+        budget_messages.Grant(device_id, incarnation, 10, **{"key": key} | fields)
     )
 
 
 async def open_session(cluster, runtime, grant):
-    request = messages.OpenSessionRequest(grant, "edge-0", CAMERA, protocol_version=PROTOCOL_VERSION)
+    request = messages.OpenSessionRequest(grant, "edge-0", CAMERA)
     return await runtime.client.call_method(
         cluster.configuration.edges[0], messages.OPEN_SESSION, request, timeout_s=30
     )
@@ -46,6 +49,10 @@ async def test_session_needs_the_callers_own_current_grant(cluster):
     grant = sign_grant(cluster, "camera", incarnation=2)
     for invalid_grant in (
         sign_grant(cluster, "other"),
+        sign_grant(cluster, "other", key=describe_key(runtime)),
+        sign_grant(cluster, "camera", key=describe_key(cluster.deployment.build_runtime(Role.DEVICE, "other"))),
+        sign_grant(cluster, "camera", key=structs.replace(describe_key(runtime), expires_at_s=int(time.time()) - 1)),
+        sign_grant(cluster, "camera", key=None),
         sign_grant(cluster, "camera", role=Role.COORDINATOR),
         Signed(grant.body, b""),
     ):
@@ -54,15 +61,6 @@ async def test_session_needs_the_callers_own_current_grant(cluster):
     await open_session(cluster, runtime, grant)
     with pytest.raises(FencedError):
         await open_session(cluster, runtime, sign_grant(cluster, "camera", incarnation=1))
-
-
-async def test_session_of_an_earlier_protocol_version_is_refused_with_the_remedy(cluster):
-    runtime, request = (
-        await cluster.enroll_device(),
-        messages.OpenSessionRequest(sign_grant(cluster, "camera"), "edge-0", CAMERA),
-    )
-    with pytest.raises(InvalidInputError, match=r"protocol version 1, .* upgrade dpsplit on the device"):
-        await runtime.client.call_method(cluster.configuration.edges[0], messages.OPEN_SESSION, request, timeout_s=30)
 
 
 async def test_restarted_edge_refuses_a_revoked_device(cluster):

@@ -42,7 +42,7 @@ async def test_a_service_that_is_cut_off_from_a_running_edge_has_an_error(room, 
 async def test_an_accountant_whose_udp_port_does_not_answer_has_an_error(room, monkeypatch):
     name = room.configuration.accountants[0].name
     await poll_until(lambda: fetch_errors(room), lambda items: not items[name])
-    monkeypatch.setattr("dpsplit.protocol.datagram_calls.build_certificate_request", lambda _: b"dropped")
+    monkeypatch.setattr("dpsplit.protocol.datagram_calls.build_key_request", lambda: b"dropped")
     assert "UDP port" in str((await fetch_errors(room))[name])
 
 

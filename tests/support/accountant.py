@@ -24,6 +24,12 @@ async def enroll_devices(deployment, device_ids, plan=None):
     return await enroll_local_devices(deployment.build_runtime(Role.OPERATOR), deployment.authority, plans)
 
 
+def describe_key(device):
+    """Return the `key` that an accountant puts into the device's grants."""
+    credentials = device.credentials
+    return budget_messages.CertifiedKey.from_digest(credentials.identity.key_digest, credentials.expires_at_s)
+
+
 def open_operator(deployment, **runtime_options):
     return open_operator_client(deployment.build_runtime(Role.OPERATOR, **runtime_options))
 

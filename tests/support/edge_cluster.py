@@ -18,6 +18,7 @@ from dpsplit.protocol.edge_messages import GET_EDGE_STATUS
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import Signer
 from dpsplit.transport.network import Network
+from tests.support.accountant import describe_key
 from tests.support.camera_description import CAMERA
 from tests.support.deployment import run_role
 from tests.support.detection import DetectionCluster
@@ -55,7 +56,7 @@ class RawSession:
         self.sequence += 1
         spend = self.first_spend + COST * self.sequence
         header = RequestHeader(kind, self.sequence, datagrams.get_digest_prefix(digest), COST, spend)
-        envelope = datagrams.ENVELOPE_STRUCT.pack(self.ticket.protocol_version, self.ticket.session_id, self.sequence)
+        envelope = datagrams.ENVELOPE_STRUCT.pack(datagrams.PROTOCOL_VERSION, self.ticket.session_id, self.sequence)
         plaintext = datagrams.REQUEST_STRUCT.pack(*header._replace(session_epoch=self.epoch, remaining_ms=120)) + body
         self.socket.sendto(
             envelope + self._cipher.encrypt(datagrams.NONCE_PREFIX + envelope, plaintext, None), self._address
@@ -105,10 +106,10 @@ class EdgeCluster(DetectionCluster):
         edge = edge or self.configuration.edges[0]
         signer = Signer(self.deployment.build_runtime(Role.ACCOUNTANT).credentials)
         request = messages.OpenSessionRequest(
-            signer.sign_statement(Grant(device.name, 1, 2**60)),
+            signer.sign_statement(Grant(device.name, 1, 2**60, key=describe_key(device))),
             "edge-0",
             CAMERA,
-            **{"protocol_version": datagrams.PROTOCOL_VERSION} | fields,
+            **fields,
         )
         ticket = await device.client.call_method(edge, messages.OPEN_SESSION, request, timeout_s=TIMEOUT_S)
         session = RawSession(ticket, (edge.host, port or ticket.datagram_port))

@@ -1,6 +1,7 @@
 """Captures a simulation in its own network namespace, and decrypts the capture with tshark and the session keys."""
 
 import collections
+import contextlib
 import os
 import re
 import shutil
@@ -13,7 +14,6 @@ from cryptography import x509
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
 from dpsplit.protocol import datagram_calls
 from dpsplit.protocol.codec import decode_message
@@ -41,10 +41,10 @@ class Connection(NamedTuple):
 
 
 class Datagram(NamedTuple):
-    connection: Connection  # on which the session's key was issued
+    connection: Connection  # of the call that issued the session's key
     is_from_device: bool
     plaintext: bytes
-    is_call: bool = False  # between a device and the accountant, without a session
+    is_call: bool = False  # between a device and a server, without a session
 
 
 def can_capture():
@@ -85,65 +85,49 @@ def decrypt_connections(directory):
     return list(connections.values())
 
 
-def _split_messages(stream):
-    """Yield the first line and the body of each HTTP message."""
-    offset = 0
-    while (end := stream.find(b"\r\n\r\n", offset)) >= 0:
-        head = bytes(stream[offset:end])
-        offset = end + 4 + int(re.search(rb"(?i)content-length: (\d+)", head)[1])
-        yield head.partition(b"\r\n")[0], bytes(stream[end + 4 : offset])
-
-
-def _decrypt_call(content, accountant_key, ephemeral_key, calls_by_nonce):
-    """Return a request to the accountant or its reply, or None if `content` is neither."""
-    anonymous = Connection({"device", "accountant"}, {})
-    if header := datagram_calls.read_request_header(content):
-        if content == datagram_calls.build_certificate_request(header):
-            calls_by_nonce.setdefault(header.nonce, (None, anonymous))
-            return Datagram(anonymous, True, content, is_call=True)
-        cipher, call = datagram_calls.decrypt_request(accountant_key, ephemeral_key, header, content)
-        connection, size = Connection(anonymous.names | {call.device_id}, {}), len(header.encode_prefix())
-        calls_by_nonce[header.nonce] = cipher, connection
-        return Datagram(connection, True, cipher.decrypt(header.nonce, content[size:], content[:size]), is_call=True)
-    header, body = datagram_calls.split_reply(content)
-    if header.nonce not in calls_by_nonce:
+def _decrypt_call(content, call_keys, calls_by_id, ciphers):
+    """Return a datagram call's request or reply, or None if `content` is neither. A ticket adds to `ciphers`."""
+    if request_id := datagram_calls.read_request_id(content):
+        if datagram_calls.is_key_request(content):
+            calls_by_id[request_id] = None, Connection({"device"}, {})
+            return Datagram(calls_by_id[request_id][1], True, content, is_call=True)
+        for role, call_key in call_keys:
+            with contextlib.suppress(InvalidTag):
+                opened = datagram_calls.open_request(call_key, content)
+                calls_by_id[request_id] = opened, Connection({"device", role, opened.call.device_id}, {})
+                plaintext = datagram_calls._SUITE.decrypt(content[1:], call_key, datagram_calls._REQUEST_CONTEXT)
+                return Datagram(calls_by_id[request_id][1], True, plaintext, is_call=True)
+    if datagram_calls.read_reply_id(content) not in calls_by_id:
         return None
-    cipher, connection = calls_by_nonce[header.nonce]
-    if signed := datagram_calls.read_certificate_reply(header, body):
-        assert x509.load_der_x509_certificate(signed.certificate).public_key() == accountant_key.public_key()
-    else:
-        body = datagram_calls.decrypt_reply(cipher, header, body).body
-    return Datagram(connection, False, body, is_call=True)
+    opened, connection = calls_by_id[datagram_calls.read_reply_id(content)]
+    reply = datagram_calls.open_reply(opened.reply_key if opened else b"", content)
+    if isinstance(reply, datagram_calls.SignedKey):
+        return Datagram(connection, False, content, is_call=True)
+    if opened.call.path == OPEN_SESSION.path and not (reply.error_code or reply.is_expired):
+        ticket = decode_message(reply.body, SessionTicket)
+        ciphers[ticket.datagram_port, ticket.session_id][ticket.key] = AESGCM(ticket.key), connection
+    return Datagram(connection, False, reply.body, is_call=True)
 
 
-def decrypt_datagrams(directory, connections):
-    """Return every UDP datagram. Each must decrypt with a key from one of `connections`, or the accountant's."""
-    accountant_key, calls_by_nonce = load_pem_private_key((directory / "accountant.pem").read_bytes(), None), {}
-    ephemeral_key = X25519PrivateKey.from_private_bytes((directory / "accountant.x25519").read_bytes())
-    ciphers, path = collections.defaultdict(list), f"{OPEN_SESSION.path} ".encode()
-    for connection in connections:
-        responses, requests = sorted([*connection.streams.values(), b"", b""][:2], key=lambda item: item[:4] == b"POST")
-        if path in requests:
-            for (request_line, _), (status_line, body) in zip(
-                *map(_split_messages, (requests, responses)), strict=False
-            ):
-                if path in request_line and b" 200 " in status_line:
-                    ticket = decode_message(body, SessionTicket)
-                    ciphers[ticket.datagram_port, ticket.session_id].append((AESGCM(ticket.key), connection))
+def decrypt_datagrams(directory):
+    """Return every UDP datagram. Each must decrypt with a server's call key, or with a key that such a call issued."""
+    key_paths = directory.glob("*.x25519")
+    call_keys = [
+        (path.name.split(".")[0], X25519PrivateKey.from_private_bytes(path.read_bytes())) for path in key_paths
+    ]
+    ciphers, calls_by_id = collections.defaultdict(dict), {}
     datagrams, field_names = [], ("udp.srcport", "udp.dstport", "udp.payload")
     for source_port, destination_port, payload in _read_fields(directory, "udp && !icmp", field_names):
         envelope, ciphertext = bytes.fromhex(payload[: 2 * ENVELOPE_STRUCT.size]), payload[2 * ENVELOPE_STRUCT.size :]
         session_id, count = ENVELOPE_STRUCT.unpack(envelope)[1], len(datagrams)
         for port, is_from_device in ((destination_port, True), (source_port, False)):
-            for cipher, connection in ciphers[int(port), session_id]:
+            for cipher, connection in ciphers[int(port), session_id].values():
                 try:
                     plaintext = cipher.decrypt(NONCE_PREFIX + envelope, bytes.fromhex(ciphertext), None)
                 except InvalidTag:
                     continue
                 datagrams.append(Datagram(connection, is_from_device, plaintext))
-        if len(datagrams) == count and (
-            call := _decrypt_call(bytes.fromhex(payload), accountant_key, ephemeral_key, calls_by_nonce)
-        ):
+        if len(datagrams) == count and (call := _decrypt_call(bytes.fromhex(payload), call_keys, calls_by_id, ciphers)):
             datagrams.append(call)
         assert len(datagrams) == count + 1, f"a datagram from port {source_port} to {destination_port} has no key"
     return datagrams

@@ -1,21 +1,23 @@
-"""A device's calls to an accountant are authenticated, encrypted and fresh, and need no connection."""
+"""A device's datagram calls are authenticated, encrypted and fresh, and need no connection."""
 
 import asyncio
 import contextlib
 import dataclasses
 import socket
 import time
-import types
 
 import pytest
-from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PublicKey
+from hypothesis import given, settings, strategies
 
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.protocol import datagram_calls
+from dpsplit.protocol.datagram_calls import ReplyKind
 from dpsplit.protocol.datagrams import MAX_DATAGRAM_BYTES
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.method import Method
-from dpsplit.transport import datagram_server
+from dpsplit.transport import datagram_client, datagram_server
+from dpsplit.transport.network import Network
 from dpsplit.transport.rpc_server import serve_methods
 from tests.support.deployment import Deployment, wait_until
 
@@ -25,8 +27,9 @@ TIMEOUT_S = 60
 
 class EchoServer:
     def __init__(self, deployment, role=Role.ACCOUNTANT):
-        self.clock_offset_s, self.callers, self.is_running = 0, [], asyncio.Event()
-        self.runtime = deployment.build_runtime(role, get_wall_time_s=lambda: time.time() + self.clock_offset_s)
+        self.callers = []
+        self.is_running = asyncio.Event()
+        self.runtime = deployment.build_runtime(role)
         self.endpoint = deployment.configuration.accountants[0].model_copy(update={"port": self.runtime.endpoint.port})
         self.is_running.set()
 
@@ -35,14 +38,28 @@ class EchoServer:
         await self.is_running.wait()
         if request == b"deny":
             raise PermissionDeniedError("denied")
-        return request
+        return bytes(MAX_DATAGRAM_BYTES) if request == b"amplify" else request
 
     def serve_requests(self):
         return serve_methods(self.runtime, {ECHO: self.echo_request})
 
 
 @pytest.fixture
-async def server(deployment):
+def call_keys(monkeypatch):
+    """Every call key that a server of this test creates."""
+    keys = []
+
+    class RecordedKey(datagram_server.CallKey):
+        def __init__(self, credentials):
+            super().__init__(credentials)
+            keys.append(self)
+
+    monkeypatch.setattr(datagram_server, "CallKey", RecordedKey)
+    return keys
+
+
+@pytest.fixture
+async def server(deployment, call_keys):
     async with (server := EchoServer(deployment)).serve_requests():
         yield server
 
@@ -50,6 +67,10 @@ async def server(deployment):
 @pytest.fixture
 def device(deployment):
     return deployment.build_runtime(Role.DEVICE, "bus")
+
+
+async def call_echo(device, endpoint, body=b"a", timeout_s=TIMEOUT_S):
+    return await device.client.call_method(endpoint, ECHO, body, timeout_s=timeout_s)
 
 
 async def exchange_datagram(endpoint, datagram):
@@ -60,7 +81,7 @@ async def exchange_datagram(endpoint, datagram):
 
 
 @contextlib.asynccontextmanager
-async def relay_datagrams(endpoint, datagrams):
+async def relay_datagrams(endpoint, datagrams, edit_reply=lambda reply: [reply]):
     """Yield the endpoint of a relay to `endpoint`, which appends both directions' datagrams to `datagrams`."""
     loop = asyncio.get_running_loop()
 
@@ -68,7 +89,8 @@ async def relay_datagrams(endpoint, datagrams):
         def datagram_received(self, datagram, address):
             async def relay_datagram():
                 datagrams.extend((datagram, await exchange_datagram(endpoint, datagram)))
-                transport.sendto(datagrams[-1], address)
+                for reply in edit_reply(datagrams[-1]):
+                    transport.sendto(reply, address)
 
             self.task = loop.create_task(relay_datagram())
 
@@ -77,75 +99,145 @@ async def relay_datagrams(endpoint, datagrams):
         yield endpoint.model_copy(update={"port": transport.get_extra_info("sockname")[1]})
 
 
-async def test_call_proves_the_key_of_the_device_and_returns_the_result_or_the_error(server, device):
-    assert await device.client.call_method(server.endpoint, ECHO, b"\x80\0", timeout_s=TIMEOUT_S) == b"\x80\0"
+async def record_call(device, server):
+    """Return the request and the reply of a successful call."""
+    datagrams = []
+    async with relay_datagrams(server.endpoint, datagrams) as endpoint:
+        assert await call_echo(device, endpoint, b"plain text") == b"plain text"
+    return datagrams[-2:]
+
+
+def flip_bit(datagram, index):
+    return datagram[:index] + bytes([datagram[index] ^ 1]) + datagram[index + 1 :]
+
+
+async def test_call_identifies_both_ends(server, device):
+    response = await device.client.call_identified_method(server.endpoint, ECHO, b"\x80\0", timeout_s=TIMEOUT_S)
+    assert response == (server.runtime.credentials.identity, b"\x80\0")
     assert server.callers == [device.credentials.identity]
+
+
+async def test_errors_reach_the_caller(server, device):
     with pytest.raises(PermissionDeniedError, match="denied"):
-        await device.client.call_method(server.endpoint, ECHO, b"deny", timeout_s=TIMEOUT_S)
+        await call_echo(device, server.endpoint, b"deny")
     with pytest.raises(InvalidInputError, match="the limit is"):
-        await device.client.call_method(server.endpoint, ECHO, bytes(1100), timeout_s=TIMEOUT_S)
+        await call_echo(device, server.endpoint, bytes(1100))
     with pytest.raises(UnavailableError, match="does not serve /v9/echo"):
         await device.client.call_method(server.endpoint, dataclasses.replace(ECHO, version=9), b"", timeout_s=TIMEOUT_S)
 
 
-async def test_datagrams_are_encrypted_and_an_altered_or_expired_one_reaches_no_handler(server, device):
-    async with relay_datagrams(server.endpoint, datagrams := []) as endpoint:
-        for _ in range(2):
-            await device.client.call_method(endpoint, ECHO, b"plain text", timeout_s=TIMEOUT_S)
-    assert len(datagrams) == 6  # the certificate is fetched once
-    assert not any(b"plain text" in datagram for datagram in datagrams[2:])
-    request = datagrams[-2]
-    for index in 0, 5, 20, 60, 110, MAX_DATAGRAM_BYTES - 1:
-        altered = request[:index] + bytes([request[index] ^ 1]) + request[index + 1 :]
-        reply = await exchange_datagram(server.endpoint, altered)
-        expected_kind = datagram_calls.ReplyKind.SIGNED_KEY if index else datagram_calls.ReplyKind.CERTIFICATE
-        assert reply[0] == expected_kind and len(reply) <= len(altered)
-    server.clock_offset_s = datagram_calls.MAX_REQUEST_LIFETIME_S
-    assert (await exchange_datagram(server.endpoint, request))[0] == datagram_calls.ReplyKind.EXPIRED
+async def test_call_takes_one_round_trip_once_the_key_is_known(server, device):
+    datagrams = []
+    async with relay_datagrams(server.endpoint, datagrams) as endpoint:
+        for _ in range(3):
+            await call_echo(device, endpoint, b"plain text")
+    assert len(set(datagrams[::2])) == 4
+    assert not any(b"plain text" in datagram or b"bus" in datagram[:40] for datagram in datagrams)
+    assert all(len(reply) <= len(request) for request, reply in zip(datagrams[::2], datagrams[1::2], strict=True))
+
+
+async def test_reply_larger_than_its_request_is_not_sent(server, device):
+    with pytest.raises(UnavailableError, match="no answer"):
+        await call_echo(device, server.endpoint, b"amplify", timeout_s=1)
+    assert server.callers
+
+
+async def test_altered_request_reaches_no_handler(server, device, call_keys):
+    request, _ = await record_call(device, server)
+    call_keys[0].replies.clear()
+    for index in 1, 20, 60, 110, 200, MAX_DATAGRAM_BYTES - 1:
+        assert (await exchange_datagram(server.endpoint, flip_bit(request, index)))[0] == ReplyKind.SIGNED_KEY
+    assert len(server.callers) == 1
+
+
+async def test_altered_reply_is_ignored(server, device):
+    def add_forgeries(reply):
+        forgeries = [flip_bit(reply, index) for index in (1, 40, len(reply) - 1)] + [b"", reply[:33]]
+        return [*forgeries, reply] if reply[0] == ReplyKind.RESULT else [reply]
+
+    async with relay_datagrams(server.endpoint, [], add_forgeries) as endpoint:
+        assert await call_echo(device, endpoint) == b"a"
+
+
+async def test_replay_reaches_no_handler(deployment, device, call_keys):
+    server = EchoServer(deployment)
+    async with server.serve_requests():
+        request, reply = await record_call(device, server)
+        call_keys[0].forget_expired_requests()
+        assert await exchange_datagram(server.endpoint, request) == reply
+        call_keys[0]._created_at_s -= datagram_calls.MAX_REQUEST_LIFETIME_MS / 1000
+        call_keys[0].forget_expired_requests()
+        assert not call_keys[0].replies
+        reply_key = datagram_calls.open_request(call_keys[0].private_key, request).reply_key
+        assert datagram_calls.open_reply(reply_key, await exchange_datagram(server.endpoint, request)).is_expired
+    async with server.serve_requests():
+        assert (await exchange_datagram(server.endpoint, request))[0] == ReplyKind.SIGNED_KEY
+    assert len(server.callers) == 1
+
+
+async def test_server_cannot_forward_a_request(server, device, call_keys):
+    request, _ = await record_call(device, server)
+    context = datagram_calls._REQUEST_CONTEXT
+    plaintext = datagram_calls._SUITE.decrypt(request[1:], call_keys[0].private_key, context)
+    other_key = datagram_server.CallKey(server.runtime.credentials).private_key
+    forwarded = request[:1] + datagram_calls._SUITE.encrypt(plaintext, other_key.public_key(), context)
+    with pytest.raises(datagram_calls.InvalidSignature):
+        datagram_calls.open_request(other_key, forwarded)
+
+
+async def test_lost_reply_is_resent_without_a_second_execution(server, device, monkeypatch):
+    monkeypatch.setattr(datagram_client, "_RETRANSMISSION_INTERVAL_S", 0.05)
+    seen_kinds = set()
+
+    def drop_first_copy(reply):
+        is_first = reply[0] not in seen_kinds
+        seen_kinds.add(reply[0])
+        return [] if is_first else [reply]
+
+    async with relay_datagrams(server.endpoint, [], drop_first_copy) as endpoint:
+        assert await call_echo(device, endpoint) == b"a"
+    assert len(server.callers) == 1
+
+
+@pytest.mark.parametrize("clock_step_s", [-600, 600])
+async def test_device_corrects_its_estimate_of_the_clock(server, device, call_keys, clock_step_s):
+    call_keys[0]._created_at_s -= 1000
+    await call_echo(device, server.endpoint)
+    call_keys[0]._created_at_s += clock_step_s
+    assert await call_echo(device, server.endpoint) == b"a"
     assert len(server.callers) == 2
 
 
-@pytest.mark.parametrize("clock_offset_s", [-86400, 3 * 86400])
-async def test_clocks_need_not_agree(server, device, clock_offset_s):
-    for server.clock_offset_s in clock_offset_s, 0:
-        assert await device.client.call_method(server.endpoint, ECHO, b"a", timeout_s=TIMEOUT_S) == b"a"
-    assert len(server.callers) == 2
-
-
-async def test_server_of_another_role_or_authority_or_with_a_revoked_key_is_refused(
-    deployment, server, device, tmp_path
-):
+async def test_untrusted_or_revoked_server_is_refused(deployment, server, device, tmp_path):
     (other_directory := tmp_path / "other").mkdir()
     other_deployment = Deployment(other_directory)
     for other in EchoServer(deployment, Role.EDGE), EchoServer(other_deployment):
         async with other.serve_requests():
             with pytest.raises(UnavailableError, match="no accountant's certificate of a trusted authority"):
-                await device.client.call_method(other.endpoint, ECHO, b"", timeout_s=TIMEOUT_S)
+                await call_echo(device, other.endpoint)
     await other_deployment.close()
-    await device.client.call_method(server.endpoint, ECHO, b"", timeout_s=TIMEOUT_S)
+    await call_echo(device, server.endpoint)
     device.fleet.revoked_credential_keys = {server.runtime.credentials.identity.key_digest}
     with pytest.raises(UnavailableError, match="accountant-0 is revoked"):
-        await device.client.call_method(server.endpoint, ECHO, b"", timeout_s=TIMEOUT_S)
+        await call_echo(device, server.endpoint)
     assert len(server.callers) == 1
 
 
 async def test_device_follows_a_server_that_is_replaced_at_the_same_address(deployment, device):
     for _ in range(2):
         async with (server := EchoServer(deployment)).serve_requests():
-            assert await device.client.call_method(server.endpoint, ECHO, b"a", timeout_s=TIMEOUT_S) == b"a"
+            assert await call_echo(device, server.endpoint) == b"a"
         with pytest.raises(UnavailableError, match=r"\(UDP\) failed: .*refused"):
-            await device.client.call_method(server.endpoint, ECHO, b"a", timeout_s=TIMEOUT_S)
+            await call_echo(device, server.endpoint)
         directory = server.runtime.credentials.directory
         directory.rename(directory.with_name(server.runtime.credentials.identity.key_digest.hex()))
 
 
 async def test_one_device_cannot_take_every_slot(deployment, server, device):
     server.is_running.clear()
-    calls = [
-        asyncio.create_task(runtime.client.call_method(server.endpoint, ECHO, b"a", timeout_s=TIMEOUT_S))
-        for runtime in [device] * (datagram_server.MAX_RUNNING_COUNT_PER_KEY + 3)
-        + [deployment.build_runtime(Role.DEVICE, "tram")]
-    ]
+    runtimes = [device] * (datagram_server.MAX_RUNNING_COUNT_PER_KEY + 3)
+    runtimes.append(deployment.build_runtime(Role.DEVICE, "tram"))
+    calls = [asyncio.create_task(call_echo(runtime, server.endpoint)) for runtime in runtimes]
     await wait_until(lambda: len(server.callers) + sum(call.done() for call in calls) == len(calls))
     server.is_running.set()
     results = await asyncio.gather(*calls, return_exceptions=True)
@@ -157,72 +249,56 @@ async def test_reply_comes_from_the_address_that_the_device_used(deployment, dev
     listening = server.endpoint.model_copy(update={"listen_host": "0.0.0.0"})
     server.runtime.configuration = deployment.configuration.model_copy(update={"accountants": (listening,)})
     async with server.serve_requests():
-        endpoint = server.endpoint.model_copy(update={"host": "127.0.0.2"})
-        assert await device.client.call_method(endpoint, ECHO, b"a", timeout_s=TIMEOUT_S) == b"a"
+        assert await call_echo(device, server.endpoint.model_copy(update={"host": "127.0.0.2"})) == b"a"
 
 
-def withhold_signed_key(monkeypatch, **changes):
-    """Make the server send its certificate alone, as release 0.3 does, and as the network can forge."""
-
-    def build_certificate_reply(header, signed):
-        return datagram_calls.build_certificate_reply(header._replace(format_version=1), signed)
-
-    changes["build_certificate_reply"] = build_certificate_reply
-    monkeypatch.setattr(datagram_server, "datagram_calls", types.SimpleNamespace(**vars(datagram_calls) | changes))
-
-
-@pytest.mark.parametrize("is_key_withheld", [False, True])
-async def test_stolen_key_does_not_open_a_recorded_call(server, device, monkeypatch, is_key_withheld):
-    if is_key_withheld:
-        withhold_signed_key(monkeypatch)
-    async with relay_datagrams(server.endpoint, datagrams := []) as endpoint:
-        assert await device.client.call_method(endpoint, ECHO, b"plain text", timeout_s=TIMEOUT_S) == b"plain text"
-    credentials, opened_calls = server.runtime.credentials, []
-    keys = credentials.private_key, datagram_server.generate_ephemeral_key(credentials).private_key
-    for request in datagrams[2::2]:
-        header = datagram_calls.read_request_header(request)
-        with contextlib.suppress(InvalidTag):
-            opened_calls.append(datagram_calls.decrypt_request(*keys, header, request)[1])
-    expected_calls = [(datagram_calls.EPHEMERAL_KEY_PATH, b"")] if is_key_withheld else []
-    assert [(call.path, call.body) for call in opened_calls] == expected_calls
+@pytest.mark.parametrize("field", ["call_key", "age_ms"])
+async def test_altered_signed_key_is_refused(server, device, call_keys, monkeypatch, field):
+    signed = call_keys[0].get_signed_key()
+    other_key = datagram_server.CallKey(server.runtime.credentials).get_signed_key().call_key
+    fields = {"call_key": signed.call_key, "age_ms": signed.age_ms}
+    fields[field] = {"call_key": other_key, "age_ms": signed.age_ms + 10**6}[field]
+    forged = datagram_calls.SignedKey(signed.certificate, signature=signed.signature, **fields)
+    monkeypatch.setattr(call_keys[0], "get_signed_key", lambda: forged)
+    with pytest.raises(UnavailableError, match="has not signed its call key"):
+        await call_echo(device, server.endpoint)
 
 
-async def test_ephemeral_key_that_another_key_has_signed_is_refused(deployment, device, monkeypatch):
-    sign_key = datagram_calls.sign_ephemeral_key
-    monkeypatch.setattr(
-        datagram_calls, "sign_ephemeral_key", lambda _, *values: sign_key(device.credentials.private_key, *values)
-    )
-    async with (server := EchoServer(deployment)).serve_requests():
-        with pytest.raises(UnavailableError, match="has not signed its ephemeral key"):
-            await device.client.call_method(server.endpoint, ECHO, b"a", timeout_s=TIMEOUT_S)
+async def test_replaced_call_key_opens_no_recorded_call(server, device, call_keys):
+    request, _ = await record_call(device, server)
+    await call_echo(device, server.endpoint)
+    call_keys[0]._created_at_s -= datagram_calls.CALL_KEY_LIFETIME_S
+    await wait_until(lambda: len(call_keys) == 2)
+    assert await call_echo(device, server.endpoint) == b"a"
+    assert len(server.callers) == 3
+    with pytest.raises(datagram_calls.InvalidTag):
+        datagram_calls.open_request(call_keys[1].private_key, request)
 
 
-async def test_device_follows_the_replacement_of_the_ephemeral_key(deployment, device, monkeypatch):
-    keys, generate_key = [], datagram_server.generate_ephemeral_key
+async def test_timeout_grows_to_a_long_round_trip(deployment, server):
+    class SlowNetwork(Network):
+        async def exchange(self, endpoint, method_name, request, send):
+            await asyncio.sleep(0.5)
+            return await send()
 
-    def record_key(credentials):
-        monkeypatch.setattr(datagram_calls, "EPHEMERAL_KEY_LIFETIME_S", 3600 if keys else 2)
-        keys.append(generate_key(credentials))
-        return keys[-1]
-
-    monkeypatch.setattr(datagram_server, "generate_ephemeral_key", record_key)
-    async with (server := EchoServer(deployment)).serve_requests():
-        for _ in range(2):
-            assert await device.client.call_method(server.endpoint, ECHO, b"a", timeout_s=TIMEOUT_S) == b"a"
-            await wait_until(lambda: len(keys) == 2)
-    assert len(server.callers) == 2
+    device = deployment.build_runtime(Role.DEVICE, "bus", network=SlowNetwork())
+    deadline_s = time.monotonic() + TIMEOUT_S
+    with pytest.raises(UnavailableError, match=r"no answer within 0\.1 s"):
+        await call_echo(device, server.endpoint, timeout_s=0.1)
+    while not server.callers:
+        assert time.monotonic() < deadline_s
+        with contextlib.suppress(UnavailableError):
+            await call_echo(device, server.endpoint, timeout_s=0.1)
+    assert await call_echo(device, server.endpoint, timeout_s=0.1) == b"a"
 
 
-@pytest.mark.parametrize(("key_lifetime_s", "expected_format_version"), [(3600, 1), (0.5, 2)])
-async def test_device_uses_format_1_until_it_finds_the_server_upgraded(
-    server, device, monkeypatch, key_lifetime_s, expected_format_version
-):
-    monkeypatch.setattr(datagram_calls, "EPHEMERAL_KEY_LIFETIME_S", key_lifetime_s)
-    async with relay_datagrams(server.endpoint, datagrams := []) as endpoint:
-        with monkeypatch.context() as patch:
-            withhold_signed_key(patch, EPHEMERAL_KEY_PATH="absent")
-            assert await device.client.call_method(endpoint, ECHO, b"a", timeout_s=TIMEOUT_S) == b"a"
-        assert datagrams[-2][0] == 1
-        await asyncio.sleep(0.5)
-        assert await device.client.call_method(endpoint, ECHO, b"a", timeout_s=TIMEOUT_S) == b"a"
-    assert datagrams[-2][0] == expected_format_version
+@settings(derandomize=True, max_examples=200, deadline=None)
+@given(strategies.binary(max_size=300))
+def test_arbitrary_plaintext_is_rejected(content):
+    key = datagram_calls.X25519PrivateKey.from_private_bytes(bytes(range(32)))
+    public_key = X25519PublicKey.from_public_bytes(key.public_key().public_bytes_raw())
+    request = b"\3" + datagram_calls._SUITE.encrypt(content, public_key, datagram_calls._REQUEST_CONTEXT)
+    with pytest.raises(datagram_calls.REJECTION_ERRORS):
+        datagram_calls.open_request(key, request)
+    with pytest.raises(datagram_calls.REJECTION_ERRORS):
+        datagram_calls.open_reply(bytes(16), bytes([ReplyKind.RESULT]) + content)

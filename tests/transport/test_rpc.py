@@ -36,7 +36,7 @@ from dpsplit.transport.rpc_server import serve_methods
 from tests.support.deployment import Deployment, wait_until
 
 ECHO = Method("echo", bytes, bytes, [Role.DEVICE], max_request_bytes=100, max_response_bytes=100)
-ECHO_REQUEST = b"POST /v2/echo HTTP/1.1\r\nHost: server\r\nContent-Length: 3\r\n\r\n\xc4\x01!"
+ECHO_REQUEST = b"POST /v3/echo HTTP/1.1\r\nHost: server\r\nContent-Length: 3\r\n\r\n\xc4\x01!"
 ECHO_RESPONSE = b"HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n\xc4\x07camera!"
 
 
@@ -154,7 +154,7 @@ def test_large_response_reaches_a_slow_reader_after_another_reader_resets(tmp_pa
         async with serve_methods(runtime, {dataclasses.replace(ECHO, max_request_bytes=len(body)): handle_echo}):
             for read_size_bytes in (1, len(expected_body)):
                 async with open_stream(deployment, runtime.endpoint) as (reader, writer):
-                    writer.write(b"POST /v2/echo HTTP/1.1\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
+                    writer.write(b"POST /v3/echo HTTP/1.1\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
                     assert b"Connection: close" in await reader.readuntil(b"\r\n\r\n")
                     await asyncio.sleep(0.1)
                     assert await reader.readexactly(read_size_bytes) == expected_body[:read_size_bytes]
@@ -185,7 +185,7 @@ async def test_requests_are_answered_however_records_divide_them(deployment, end
 )
 async def test_malformed_head_closes_the_connection(deployment, endpoint, header):
     async with open_stream(deployment, endpoint) as (reader, writer):
-        writer.write(b"POST /v2/echo HTTP/1.1\r\n%b\r\n\r\n" % header)
+        writer.write(b"POST /v3/echo HTTP/1.1\r\n%b\r\n\r\n" % header)
         async with asyncio.timeout(30):
             assert await reader.read() == b""
 
@@ -244,7 +244,7 @@ async def test_handshake_fails_without_valid_credentials(deployment, endpoint, t
         context.maximum_version = ssl.TLSVersion.TLSv1_2
     async with aiohttp.ClientSession() as session:
         with pytest.raises(aiohttp.ClientConnectionError):
-            await session.post(f"https://127.0.0.1:{endpoint.port}/v2/echo", data=b"\xc4\x00", ssl=context)
+            await session.post(f"https://127.0.0.1:{endpoint.port}/v3/echo", data=b"\xc4\x00", ssl=context)
 
 
 async def test_replica_client_skips_a_server_that_is_down(deployment, endpoint, client):
@@ -311,7 +311,7 @@ async def test_incomplete_uploads_are_bounded_and_do_not_displace_other_requests
         readers = []
         for index in range(caller_limits.MAX_DEVICE_CONNECTION_COUNT):
             reader, writer = await stack.enter_async_context(open_stream(deployment, runtime.endpoint))
-            writer.write(ECHO_REQUEST + b"POST /v2/echo HTTP/1.1\r\nContent-Length: 4000000\r\n\r\n")
+            writer.write(ECHO_REQUEST + b"POST /v3/echo HTTP/1.1\r\nContent-Length: 4000000\r\n\r\n")
             await reader.readexactly(len(ECHO_RESPONSE))
             assert index < caller_limits.MAX_DEVICE_BODY_COUNT or b"503" in await reader.readline()
             readers.append(reader)
@@ -353,7 +353,7 @@ async def test_other_protocol_version_is_refused_by_name_and_an_old_device_is_li
         return await monitor.client.call_method(server.endpoint, LIST_OUTDATED_DEVICES, Empty(), timeout_s=30)
 
     async with serve_methods(server, {method: answer_ping}):
-        for version, name, expected_devices in (3, "edge-0", {}), (1, "device", {"device": 1}):
+        for version, name, expected_devices in (4, "edge-0", {}), (2, "device", {"device": 2}):
             with pytest.raises(UnavailableError, match=f"ping in version {version}; upgrade dpsplit on {name}$"):
                 other_method = dataclasses.replace(method, version=version)
                 await device.client.call_method(server.endpoint, other_method, Empty(), timeout_s=30)

@@ -89,7 +89,7 @@ class Account(Struct, frozen=True, kw_only=True):
     restore_version: int = 0  # of the open run's grants
     restored_incarnation: int = 0  # the backup's, until a run opens after the restore; else 0
     certificate_expires_at_s: int = 0
-    # From the enrolment, a certificate that the device has shown, or its first run after release 0.3; else 0.
+    # The end of the enrolled certificate, or of a later one that the device has shown; else 0.
     admitted_until_s: int = 0
     credential_number: int = 0  # that the latest run has reported, or 0
     settings: CameraSettings | None = None
@@ -135,9 +135,9 @@ def check_device_key(account: Account, key_digest: bytes) -> None:
         raise PermissionDeniedError(f"device {account.device_id} is revoked")
 
 
-def is_certificate_expired(account: Account, now_s: float) -> bool:
-    """A device of release 0.3 cannot show its certificate, so the expiry that it states counts for its account."""
-    return 0 < (account.admitted_until_s or account.certificate_expires_at_s) < now_s
+def needs_certificate(account: Account, now_s: float) -> bool:
+    """Return whether the last verified certificate has expired, or ends before the one that the device states."""
+    return account.admitted_until_s < max(now_s, account.certificate_expires_at_s)
 
 
 def record_certificate(account: Account, expires_at_s: int) -> Account:
@@ -164,8 +164,8 @@ def is_leased(account: Account, request: OpenIncarnationRequest) -> bool:
 
 
 def find_required_profile(account: Account, request: OpenIncarnationRequest) -> str | None:
-    """Return the enrolled profile, if the request's is weaker. A device of release 0.3 cannot change its own."""
-    if not (request.follows_profile and request.settings and account.usage):
+    """Return the enrolled profile, if the request's is weaker."""
+    if not (request.settings and account.usage):
         return None
     enrolled_epsilon = PROFILE_EPSILONS.get(account.usage.profile, math.inf)
     return account.usage.profile if enrolled_epsilon < PROFILE_EPSILONS.get(request.settings.profile, 0) else None
@@ -197,8 +197,6 @@ def open_incarnation(
         restore_version=restore_version,
         restored_incarnation=0,
         certificate_expires_at_s=request.certificate_expires_at_s or account.certificate_expires_at_s,
-        admitted_until_s=account.admitted_until_s
-        or (request.certificate_expires_at_s if request.credential_number else 0),
         credential_number=request.credential_number,
         settings=request.settings,
         weakest_settings=merge_weakest_settings(account.weakest_settings, request.settings),

@@ -188,6 +188,7 @@ class _Accountant:
             account.incarnation_total,
             account.restore_version,
             self._runtime.fleet.statement.device_number,
+            budget_messages.CertifiedKey.from_digest(account.key_digest, account.admitted_until_s),
         )
         frame_count = account.earlier_frame_count + request.frame_count
         return budget_messages.ReserveBudgetResponse(
@@ -292,8 +293,8 @@ class _Accountant:
             lease_s = max(account.lease_s, budget_messages.MIN_LEASE_S)
             is_lease_expired = self._lease_clock.is_expired(entry.revision, lease_s=lease_s)
             new_account = transition(account, is_lease_expired)
-            if ledger.is_certificate_expired(new_account, time.time()):
-                raise UnavailableError(budget_messages.EXPIRED_CERTIFICATE_TEXT)
+            if ledger.needs_certificate(new_account, time.time()):
+                raise UnavailableError(budget_messages.UNKNOWN_CERTIFICATE_TEXT)
             if new_account == account and not renews_lease:
                 return account, is_lease_expired
             if await self._store.commit_transaction(

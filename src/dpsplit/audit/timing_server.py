@@ -13,6 +13,7 @@ import struct
 import time
 from collections.abc import AsyncIterator, Callable
 
+import prometheus_client
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from dpsplit.common.errors import UnavailableError
@@ -22,8 +23,11 @@ from dpsplit.detector.model import Model
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
 from dpsplit.protocol import budget_messages, datagrams, messages, round_messages
+from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.signatures import Signed, Signer
+from dpsplit.transport.binding import bind_sockets
+from dpsplit.transport.datagram_server import DatagramServer
 from dpsplit.transport.rpc_server import Handlers, serve_methods
 from dpsplit.transport.runtime import Runtime
 
@@ -102,7 +106,6 @@ class TimingServer:
     async def _start_edge(self, stack: contextlib.AsyncExitStack, edge: EdgeEndpoint) -> None:
         """Serve behind a TCP relay, which can close and time the device's connections."""
         handlers: Handlers = {
-            messages.OPEN_SESSION: self._open_session,
             messages.GET_MODEL: self._get_model,
             round_messages.GET_ROUND: self._get_round,
             round_messages.SEND_UPLOAD: self._count_upload,
@@ -111,7 +114,11 @@ class TimingServer:
         relay = functools.partial(self._relay_connection, port)
         await stack.enter_async_context(await asyncio.start_server(relay, LOOPBACK_HOST, edge.port))
         configuration = self._configuration.model_copy(update={"edges": (edge.model_copy(update={"port": port}),)})
-        await _start_role(stack, Runtime(configuration, Role.EDGE, edge.name), handlers)
+        runtime = Runtime(configuration, Role.EDGE, edge.name)
+        await _start_role(stack, runtime, handlers)
+        udp_sockets = list(map(stack.enter_context, bind_sockets(LOOPBACK_HOST, edge.port, socket.SOCK_DGRAM)))
+        server = DatagramServer(runtime.credentials, self._answer_call, prometheus_client.CollectorRegistry())
+        stack.callback(asyncio.create_task(server.serve_sockets(udp_sockets)).cancel)
 
     async def _open_incarnation(self, caller: Identity, request: object) -> budget_messages.OpenIncarnationResponse:
         return budget_messages.OpenIncarnationResponse(is_opened=True, incarnation=1, latest_version=1)
@@ -126,8 +133,10 @@ class TimingServer:
     async def _charge_update(self, caller: Identity, request: object) -> Signed:
         return Signed(b"", bytes(64))  # only an edge verifies a receipt
 
-    async def _open_session(self, caller: Identity, request: object) -> messages.SessionTicket:
-        return messages.SessionTicket(next(self._session_ids), self._key, self._socket.getsockname()[1])
+    async def _answer_call(self, caller: Identity, path: str, body: bytes) -> bytes:
+        if path != messages.OPEN_SESSION.path:
+            raise UnavailableError(f"this edge does not serve {path}")
+        return encode_message(messages.SessionTicket(next(self._session_ids), self._key, self._socket.getsockname()[1]))
 
     async def _get_model(self, caller: Identity, request: object) -> messages.GetModelResponse:
         version = self._coordinator.sign_statement(messages.ModelVersion(1, self._model.digest, 0, "base"))

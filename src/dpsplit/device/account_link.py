@@ -135,7 +135,6 @@ class AccountLink:
             is_reopening=self._incarnation > 0,
             file_id=self._file_id,
             settings=self._camera.build_settings(self._privacy),
-            follows_profile=True,
             certificate_expires_at_s=credentials.expires_at_s,
             credential_number=credentials.trust.number,
             board_id=credentials.compute_board_id(),

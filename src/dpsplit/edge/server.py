@@ -1,12 +1,14 @@
-"""An edge's control process: everything that arrives over TLS. Detection itself runs in the workers."""
+"""An edge's control process: every procedure call. Detection itself runs in the workers."""
 
 import asyncio
 import collections
+import dataclasses
 import gc
+import time
 
 import prometheus_client
 
-from dpsplit.common.errors import InvalidInputError, NoSpareCapacityError, PermissionDeniedError, UnavailableError
+from dpsplit.common.errors import NoSpareCapacityError, PermissionDeniedError, UnavailableError
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently, run_with_shutdown
 from dpsplit.edge.balancing import Balancer
@@ -18,7 +20,7 @@ from dpsplit.edge.model_cache import ModelCache
 from dpsplit.edge.reporting.edge_feed import EdgeFeed
 from dpsplit.edge.worker_pool import WorkerPool
 from dpsplit.protocol import budget_messages, messages
-from dpsplit.protocol.datagrams import MIN_PROTOCOL_VERSION, Status
+from dpsplit.protocol.datagrams import Status
 from dpsplit.protocol.edge_messages import GET_EDGE_STATUS, MAX_LISTED_IDLE_COUNT, EdgeStatus
 from dpsplit.protocol.fleet_statement import REPORT_STATEMENT
 from dpsplit.protocol.health_messages import Problem
@@ -123,20 +125,19 @@ class _Edge:
             raise UnavailableError(f"the edge {self._runtime.name} cannot serve: {self._describe_problems()}")
 
     async def _open_session(self, caller: Identity, request: messages.OpenSessionRequest) -> messages.SessionTicket:
-        if request.protocol_version < MIN_PROTOCOL_VERSION:
-            raise InvalidInputError(
-                f"the device {caller.name} has protocol version {request.protocol_version}, and the edge "
-                f"{self._runtime.name} needs at least {MIN_PROTOCOL_VERSION}: upgrade dpsplit on the device"
-            )
+        """The caller has proved only that it holds a key. The grant shows whose key that is, and for how long."""
+        grant = verify_statement(request.grant, budget_messages.Grant, self._runtime.credentials.trust)
+        if grant.device_id != caller.name or grant.key is None or not grant.key.has_digest(caller.key_digest):
+            raise PermissionDeniedError(f"the grant of {grant.device_id} is not for the key of device {caller.name}")
+        if grant.key.expires_at_s < time.time():
+            raise PermissionDeniedError(f"the certificate that the grant of {caller.name} names has expired")
+        device = dataclasses.replace(caller, expires_at_s=grant.key.expires_at_s)
         self._models.check_version(request.minimum_version)
         if request.is_optional and self._balancer.is_outdated():
             description = self._describe_problems() or "another edge serves a later version"
             raise NoSpareCapacityError(f"the edge {self._runtime.name} is unhealthy: {description}")
-        grant = verify_statement(request.grant, budget_messages.Grant, self._runtime.credentials.trust)
-        if grant.device_id != caller.name:
-            raise PermissionDeniedError(f"the device {caller.name} presented the grant of {grant.device_id}")
         invited_round = self._federation.get_invited_round(caller.name)
-        return await self._pool.open_session(caller, grant, request, invited_round=invited_round)
+        return await self._pool.open_session(device, grant, request, invited_round=invited_round)
 
     async def _get_status(self, caller: Identity, request: messages.Empty) -> EdgeStatus:
         return self._build_status()

@@ -29,6 +29,7 @@ from dpsplit.transport.runtime import Runtime
 from dpsplit.transport.statement_relay import poll_servers
 
 _ROLES = (Role.STORE, Role.ACCOUNTANT, Role.COORDINATOR, Role.AGGREGATION_HELPER, Role.FEED)
+_DATAGRAM_PORT_PURPOSES = {Role.ACCOUNTANT: "get their budget", Role.EDGE: "open their sessions"}
 _STATUS_METHODS: dict[Role, Method[Empty, Any]] = {
     Role.COORDINATOR: GET_COORDINATOR_STATUS,
     Role.EDGE: GET_EDGE_STATUS,
@@ -141,9 +142,9 @@ class StatusPoller:
         )
         if isinstance(status, MemberStatus) and not (status.is_voter and status.has_quorum):
             error = "the etcd member is not a voter in a quorum"
-        is_accountant_up = endpoint.role is Role.ACCOUNTANT and health
-        if is_accountant_up and not await probe_datagram_port(self._runtime.credentials, endpoint):
-            error = f"UDP port {endpoint.port} of {endpoint.host}, on which cameras get their budget, does not answer"
+        if health and endpoint.role in _DATAGRAM_PORT_PURPOSES and not await probe_datagram_port(endpoint):
+            purpose = _DATAGRAM_PORT_PURPOSES[endpoint.role]
+            error = f"UDP port {endpoint.port} of {endpoint.host}, on which cameras {purpose}, does not answer"
         return Observation(endpoint, health, status, health_error or error)
 
     async def _fetch_summary(self) -> FleetSummary | None:

@@ -16,12 +16,26 @@ from dpsplit.protocol.signatures import Signed, Statement
 MAX_GRANT_S = 1200
 MIN_LEASE_S = 90
 MAX_SOURCE_COUNT = 1000  # recorded sources per account
-# An accountant's UnavailableError with this text asks for `PRESENT_CERTIFICATE`. A device of release 0.3 logs it.
-EXPIRED_CERTIFICATE_TEXT = (
-    "the last certificate that this device has shown has expired; renew it, and upgrade dpsplit if it is at release 0.3"
-)
+# An accountant's UnavailableError with this text asks for `PRESENT_CERTIFICATE`.
+UNKNOWN_CERTIFICATE_TEXT = "the last certificate that this device has shown has expired or is outdated; renew it"
+# A grant names a key by this much of its digest, which still takes 2^128 attempts to match.
+_KEY_DIGEST_PREFIX_BYTES = 16
 # The name of a total on the wire states its unit, so a program that counts in another unit cannot decode the message.
 _TOTAL_FIELD_NAME = "total_milliepsilon"
+
+
+class CertifiedKey(Struct, frozen=True, array_like=True):
+    """The enrolled key of a device, and the end of its certificate. An edge needs both, and sees no certificate."""
+
+    digest_prefix: bytes
+    expires_at_s: Count
+
+    @classmethod
+    def from_digest(cls, key_digest: bytes, expires_at_s: int) -> "CertifiedKey":
+        return cls(key_digest[:_KEY_DIGEST_PREFIX_BYTES], expires_at_s)
+
+    def has_digest(self, key_digest: bytes) -> bool:
+        return key_digest[:_KEY_DIGEST_PREFIX_BYTES] == self.digest_prefix
 
 
 class Grant(Statement, frozen=True):
@@ -33,6 +47,7 @@ class Grant(Statement, frozen=True):
     cumulative_total: Count = field(name=_TOTAL_FIELD_NAME)
     restore_version: Count = 0  # the first model version after the store's latest restore, or 0
     statement_number: Count = 0  # the `device_number` of the accountant's fleet statement
+    key: CertifiedKey | None = None  # a grant that an earlier version stored has none, and opens no session
 
 
 class Receipt(Statement, frozen=True):
@@ -62,7 +77,6 @@ class OpenIncarnationRequest(Struct, frozen=True, array_like=True):
     stored_grant: Signed | None = None
     stored_version: Signed | None = None
     rgb_source_id: Digest | None = None  # the identifier under which releases 0.2 and 0.3 recorded the same source
-    follows_profile: bool = False  # the device lowers its `settings` if the response has a `required_profile`
     credential_number: Annotated[int, Meta(ge=0, lt=2**16)] = 0  # `Trust.number`; 0 if the device does not report it
 
 

@@ -1,179 +1,187 @@
-"""A device's procedure call as one datagram and its reply as another, so that a server keeps no state per device.
+"""A device's procedure call as one datagram, and its reply as another. No I/O.
 
-Both sides derive one AES-GCM key from the P-256 keys of their certificates, which authenticates each to the other. A
-server answers a datagram that it cannot decrypt with its certificate. Every request is padded to the largest size, so
-no reply is larger than its request. Nothing here does I/O.
+A server holds an X25519 *call key* that never reaches a disk, and that it replaces every hour. It signs that key and
+the key's age with the P-256 key of its certificate. It answers any request that it cannot open with this `SignedKey`,
+which is how a device learns it.
 
-In format 2, the key also derives from two X25519 keys that reach no disk: one of the server, and one of the request.
-A stolen certificate key therefore opens no recorded call. The server's comes signed with its certificate. If a
-certificate comes alone, a device asks for that key in format 1. It uses that format for other calls only if the
-authenticated reply is an error, as that of release 0.3 is.
+A request is sealed to the call key with HPKE (RFC 9180, base mode). It holds the device's public key, a fresh reply
+key, the `Call`, and the device's signature over the last two and the call key. The reply is encrypted under the reply
+key, as in Oblivious HTTP (RFC 9458).
+
+| Property | Because |
+| --- | --- |
+| The device is authenticated | Its signature names the call key, so no server can forward the request to another. |
+| The server is authenticated | Only the holder of the call key learns the reply key. |
+| Forward secrecy | Both certificate keys only sign. Nothing opens a recorded call once its call key is replaced. |
+| No replay | A server remembers each request until its deadline, and a restart replaces the call key. |
+| No amplification | Every request is padded to `MAX_DATAGRAM_BYTES`, and no reply is larger. |
+
+Times are ages of the call key on the server's monotonic clock, so no wall clock needs to be right.
 """
 
 import enum
+import hashlib
 import secrets
 import struct
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
-from cryptography.hazmat.primitives import hashes
+from cryptography.exceptions import InvalidSignature, InvalidTag
+from cryptography.hazmat.primitives import hashes, hpke
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric.utils import decode_dss_signature, encode_dss_signature
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.protocol.codec import decode_message, encode_message
-from dpsplit.protocol.datagrams import MAX_DATAGRAM_BYTES, TAG_BYTES
-from dpsplit.protocol.messages import Name
+from dpsplit.protocol.datagrams import MAX_DATAGRAM_BYTES, PROTOCOL_VERSION, TAG_BYTES
+from dpsplit.protocol.messages import Digest, Name
 
-FORMAT_VERSION, _STATIC_FORMAT_VERSION = 2, 1
-EPHEMERAL_KEY_PATH = "/v1/get_ephemeral_key"
-EPHEMERAL_KEY_LIFETIME_S = 3600
-_EPHEMERAL_KEY_BYTES = 32
-_KEY_SIGNATURE_PREFIX = b"dpsplit/1/ephemeral key/"
+CALL_KEY_LIFETIME_S = 3600
 # A server refuses a request after its deadline, and one whose deadline is further ahead than this.
-MAX_REQUEST_LIFETIME_S = 30
+MAX_REQUEST_LIFETIME_MS = 30_000
 MAX_ERROR_BYTES = 1000
+# What the functions that open a datagram raise if it is malformed or not authentic.
+REJECTION_ERRORS = (ValueError, struct.error, InvalidTag, InvalidSignature, InvalidInputError)
+
+_SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_128_GCM)
+_ECDSA = ec.ECDSA(hashes.SHA256())
+_REQUEST_CONTEXT = b"dpsplit/3/datagram call/"
+_KEY_CONTEXT = b"dpsplit/3/call key/"
+_REQUEST_PREFIX = bytes([PROTOCOL_VERSION])
+# HPKE's encapsulated key follows the prefix. It is fresh and random, so it identifies the request.
+_REQUEST_ID_BYTES = 32
+_REPLY_KEY_BYTES = 16
 _NONCE_BYTES = 12
-# The format version, the nonce, and the device's public key as a DER SubjectPublicKeyInfo.
-# In format 2, the request's ephemeral public key follows.
-_REQUEST_STRUCT = struct.Struct(f"<B{_NONCE_BYTES}s91s")
-_POINT_BYTES = 65  # with which that key ends
-# The kind, the request's nonce, and the server's Unix time.
-_REPLY_STRUCT = struct.Struct(f"<B{_NONCE_BYTES}sd")
+_SCALAR_BYTES = 32
+# A request's plaintext starts with the signature's r and s, and the public key's x and y. The signed content follows.
+_CREDENTIAL_STRUCT = struct.Struct(f"<{_SCALAR_BYTES}s{_SCALAR_BYTES}s{2 * _SCALAR_BYTES}s")
+_SIGNED_BYTES = MAX_DATAGRAM_BYTES - len(_REQUEST_PREFIX) - _REQUEST_ID_BYTES - TAG_BYTES - _CREDENTIAL_STRUCT.size
+_UNCOMPRESSED_POINT_PREFIX = b"\x04"
+# The DER SubjectPublicKeyInfo of every P-256 key up to its point (RFC 5480). A key's digest is that of this encoding.
+_PUBLIC_KEY_INFO_PREFIX = bytes.fromhex("3059301306072a8648ce3d020106082a8648ce3d030107034200")
 _PADDING_MARKER = b"\x80"
+# A reply starts with its kind and the request's identifier.
+_REPLY_STRUCT = struct.Struct(f"<B{_REQUEST_ID_BYTES}s")
+
+KeyAgeMs = Annotated[int, Meta(ge=0, lt=2**53)]
 
 
 class ReplyKind(enum.IntEnum):
-    CERTIFICATE = 1  # not authenticated; the server's DER certificate follows
-    RESULT = 2
-    EXPIRED = 3  # the deadline is wrong by the server's clock, and nothing was done
-    SIGNED_KEY = 4  # in place of CERTIFICATE, for a request of format 2; a `SignedKey` follows
+    """No kind equals a request's first byte, so two servers cannot be made to answer each other."""
+
+    SIGNED_KEY = 0x80
+    RESULT = 0x81
 
 
 class SignedKey(Struct, frozen=True, array_like=True):
-    certificate: bytes
-    ephemeral_key: bytes = b""
-    signature: bytes = b""
+    certificate: bytes  # in DER
+    call_key: Digest
+    age_ms: KeyAgeMs
+    signature: bytes
 
 
 class Call(Struct, frozen=True, array_like=True):
     device_id: Name
     path: str
-    deadline_s: float  # on the server's clock
+    deadline_ms: KeyAgeMs
     body: bytes
 
 
 class Result(Struct, frozen=True, array_like=True):
+    age_ms: KeyAgeMs
+    is_expired: bool = False  # the deadline is wrong by the server's clock, and nothing was done
     error_code: str = ""
     body: bytes = b""  # the response, or the error's message
 
 
-class RequestHeader(NamedTuple):
-    format_version: int
-    nonce: bytes
-    public_key: bytes
-    ephemeral_key: bytes = b""
-
-    def encode_prefix(self) -> bytes:
-        return _REQUEST_STRUCT.pack(self.format_version, self.nonce, self.public_key) + self.ephemeral_key
+class OpenedRequest(NamedTuple):
+    key_digest: bytes  # of the key that has signed the call
+    reply_key: bytes
+    call: Call
 
 
-class ReplyHeader(NamedTuple):
-    kind: int
-    nonce: bytes
-    time_s: float
+def sign_call_key(private_key: ec.EllipticCurvePrivateKey, certificate: bytes, key: bytes, age_ms: int) -> SignedKey:
+    return SignedKey(certificate, key, age_ms, private_key.sign(_describe_call_key(key, age_ms), _ECDSA))
 
 
-def _derive_cipher(static_secret: bytes, ephemeral_secret: bytes) -> AESGCM:
-    kdf = HKDF(hashes.SHA256(), 32, None, b"dpsplit/1/datagram call")
-    return AESGCM(kdf.derive(static_secret + ephemeral_secret))
-
-
-def build_request_header(private_key: ec.EllipticCurvePrivateKey) -> RequestHeader:
-    public_key = private_key.public_key().public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
-    return RequestHeader(_STATIC_FORMAT_VERSION, secrets.token_bytes(_NONCE_BYTES), public_key)
-
-
-def prepare_request(header: RequestHeader, static_secret: bytes, server_key: bytes) -> tuple[AESGCM, RequestHeader]:
-    """An empty `server_key` selects format 1. Raise ValueError if it is no valid X25519 key."""
-    if not server_key:
-        return _derive_cipher(static_secret, b""), header
-    key = X25519PrivateKey.generate()
-    cipher = _derive_cipher(static_secret, key.exchange(X25519PublicKey.from_public_bytes(server_key)))
-    return cipher, header._replace(format_version=FORMAT_VERSION, ephemeral_key=key.public_key().public_bytes_raw())
-
-
-def build_certificate_request(header: RequestHeader) -> bytes:
-    return _REQUEST_STRUCT.pack(FORMAT_VERSION, header.nonce, b"").ljust(MAX_DATAGRAM_BYTES, b"\0")
-
-
-def encrypt_request(cipher: AESGCM, header: RequestHeader, call: Call) -> bytes:
-    plaintext, prefix = encode_message(call) + _PADDING_MARKER, header.encode_prefix()
-    if len(plaintext) > (size := MAX_DATAGRAM_BYTES - len(prefix) - TAG_BYTES):
-        raise InvalidInputError(f"a call of {call.path} has {len(plaintext)} bytes; the limit is {size}")
-    return prefix + cipher.encrypt(header.nonce, plaintext.ljust(size, b"\0"), prefix)
-
-
-def read_request_header(datagram: bytes) -> RequestHeader | None:
-    if len(datagram) != MAX_DATAGRAM_BYTES:
-        return None
-    header, start = RequestHeader(*_REQUEST_STRUCT.unpack_from(datagram)), _REQUEST_STRUCT.size
-    if header.format_version == FORMAT_VERSION:
-        return header._replace(ephemeral_key=datagram[start : start + _EPHEMERAL_KEY_BYTES])
-    return header
-
-
-def decrypt_request(
-    private_key: ec.EllipticCurvePrivateKey, ephemeral_key: X25519PrivateKey, header: RequestHeader, datagram: bytes
-) -> tuple[AESGCM, Call]:
-    """Raise ValueError, InvalidTag or InvalidInputError unless the holder of `header.public_key` made `datagram`."""
-    if header.format_version not in (_STATIC_FORMAT_VERSION, FORMAT_VERSION):
-        raise ValueError(f"format_version must be 1 or {FORMAT_VERSION}, got {header.format_version}")
-    peer_key = ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), header.public_key[-_POINT_BYTES:])
-    secret = header.ephemeral_key and ephemeral_key.exchange(X25519PublicKey.from_public_bytes(header.ephemeral_key))
-    cipher, size = _derive_cipher(private_key.exchange(ec.ECDH(), peer_key), secret), len(header.encode_prefix())
-    plaintext = cipher.decrypt(header.nonce, datagram[size:], datagram[:size])
-    return cipher, decode_message(plaintext.rpartition(_PADDING_MARKER)[0], Call)
-
-
-def sign_ephemeral_key(private_key: ec.EllipticCurvePrivateKey, certificate: bytes, key: X25519PrivateKey) -> SignedKey:
-    content = key.public_key().public_bytes_raw()
-    return SignedKey(certificate, content, private_key.sign(_KEY_SIGNATURE_PREFIX + content, ec.ECDSA(hashes.SHA256())))
-
-
-def verify_ephemeral_key(public_key: ec.EllipticCurvePublicKey, signed: SignedKey) -> None:
+def verify_call_key(public_key: ec.EllipticCurvePublicKey, signed: SignedKey) -> None:
     """Raise InvalidSignature unless the holder of `public_key` has signed it."""
-    public_key.verify(signed.signature, _KEY_SIGNATURE_PREFIX + signed.ephemeral_key, ec.ECDSA(hashes.SHA256()))
+    public_key.verify(signed.signature, _describe_call_key(signed.call_key, signed.age_ms), _ECDSA)
 
 
-def build_certificate_reply(header: RequestHeader, signed: SignedKey) -> bytes:
-    if header.format_version == FORMAT_VERSION:
-        return _REPLY_STRUCT.pack(ReplyKind.SIGNED_KEY, header.nonce, 0) + encode_message(signed)
-    return _REPLY_STRUCT.pack(ReplyKind.CERTIFICATE, header.nonce, 0) + signed.certificate
+def _describe_call_key(call_key: bytes, age_ms: int) -> bytes:
+    return _KEY_CONTEXT + call_key + age_ms.to_bytes(8)
 
 
-def read_certificate_reply(header: ReplyHeader, content: bytes) -> SignedKey | None:
-    """Return None for another kind of reply. Raise InvalidInputError for a malformed one."""
-    if header.kind == ReplyKind.SIGNED_KEY:
+def build_key_request() -> bytes:
+    """Return a request that no server can open."""
+    return (_REQUEST_PREFIX + secrets.token_bytes(_REQUEST_ID_BYTES)).ljust(MAX_DATAGRAM_BYTES, b"\0")
+
+
+def is_key_request(request: bytes) -> bool:
+    return request.endswith(bytes(TAG_BYTES))
+
+
+def seal_request(private_key: ec.EllipticCurvePrivateKey, call_key: bytes, call: Call) -> tuple[bytes, bytes]:
+    """Return the request and its reply key."""
+    reply_key = secrets.token_bytes(_REPLY_KEY_BYTES)
+    content = reply_key + encode_message(call) + _PADDING_MARKER
+    if len(content) > _SIGNED_BYTES:
+        raise InvalidInputError(f"a call of {call.path} has {len(content)} bytes; the limit is {_SIGNED_BYTES}")
+    content = content.ljust(_SIGNED_BYTES, b"\0")
+    r, s = decode_dss_signature(private_key.sign(_REQUEST_CONTEXT + call_key + content, _ECDSA))
+    point = private_key.public_key().public_bytes(Encoding.X962, PublicFormat.UncompressedPoint)
+    credential = _CREDENTIAL_STRUCT.pack(r.to_bytes(_SCALAR_BYTES), s.to_bytes(_SCALAR_BYTES), point[1:])
+    sealed = _SUITE.encrypt(credential + content, X25519PublicKey.from_public_bytes(call_key), _REQUEST_CONTEXT)
+    return _REQUEST_PREFIX + sealed, reply_key
+
+
+def read_request_id(datagram: bytes) -> bytes | None:
+    """Return None unless `datagram` has the size and the version of a request."""
+    if len(datagram) != MAX_DATAGRAM_BYTES or not datagram.startswith(_REQUEST_PREFIX):
+        return None
+    return datagram[len(_REQUEST_PREFIX) : len(_REQUEST_PREFIX) + _REQUEST_ID_BYTES]
+
+
+def open_request(call_key: X25519PrivateKey, request: bytes) -> OpenedRequest:
+    """Raise one of `REJECTION_ERRORS` unless the holder of the request's public key has made it for `call_key`."""
+    plaintext = _SUITE.decrypt(request[len(_REQUEST_PREFIX) :], call_key, _REQUEST_CONTEXT)
+    r, s, coordinates = _CREDENTIAL_STRUCT.unpack_from(plaintext)
+    content = plaintext[_CREDENTIAL_STRUCT.size :]
+    point = _UNCOMPRESSED_POINT_PREFIX + coordinates
+    ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), point).verify(
+        encode_dss_signature(int.from_bytes(r), int.from_bytes(s)),
+        _REQUEST_CONTEXT + call_key.public_key().public_bytes_raw() + content,
+        _ECDSA,
+    )
+    call = decode_message(content[_REPLY_KEY_BYTES:].rpartition(_PADDING_MARKER)[0], Call)
+    return OpenedRequest(hashlib.sha256(_PUBLIC_KEY_INFO_PREFIX + point).digest(), content[:_REPLY_KEY_BYTES], call)
+
+
+def build_key_reply(request_id: bytes, signed: SignedKey) -> bytes:
+    return _REPLY_STRUCT.pack(ReplyKind.SIGNED_KEY, request_id) + encode_message(signed)
+
+
+def seal_reply(request_id: bytes, reply_key: bytes, result: Result) -> bytes:
+    """The nonce is random, because a copy of a request that arrives after the deadline gets another result."""
+    prefix = _REPLY_STRUCT.pack(ReplyKind.RESULT, request_id)
+    nonce = secrets.token_bytes(_NONCE_BYTES)
+    return prefix + nonce + AESGCM(reply_key).encrypt(nonce, encode_message(result), prefix)
+
+
+def read_reply_id(datagram: bytes) -> bytes:
+    """Return the identifier of the request that `datagram` claims to answer."""
+    return datagram[1 : _REPLY_STRUCT.size]
+
+
+def open_reply(reply_key: bytes, reply: bytes) -> SignedKey | Result:
+    """Raise one of `REJECTION_ERRORS` for a forged result. The caller must verify a `SignedKey`."""
+    kind, _ = _REPLY_STRUCT.unpack_from(reply)
+    content = reply[_REPLY_STRUCT.size :]
+    if kind == ReplyKind.SIGNED_KEY:
         return decode_message(content, SignedKey)
-    return SignedKey(content) if header.kind == ReplyKind.CERTIFICATE else None
-
-
-def encrypt_reply(cipher: AESGCM, header: ReplyHeader, result: Result) -> bytes:
-    """Each reply has a nonce of its own, because a duplicate of a request can have another result."""
-    prefix, nonce = _REPLY_STRUCT.pack(*header), secrets.token_bytes(_NONCE_BYTES)
-    return prefix + nonce + cipher.encrypt(nonce, encode_message(result), prefix)
-
-
-def split_reply(datagram: bytes) -> tuple[ReplyHeader, bytes]:
-    """Raise struct.error if `datagram` is too short."""
-    return ReplyHeader(*_REPLY_STRUCT.unpack_from(datagram)), datagram[_REPLY_STRUCT.size :]
-
-
-def decrypt_reply(cipher: AESGCM, header: ReplyHeader, content: bytes) -> Result:
-    """Raise ValueError, InvalidTag or InvalidInputError unless the server made this reply."""
-    plaintext = cipher.decrypt(content[:_NONCE_BYTES], content[_NONCE_BYTES:], _REPLY_STRUCT.pack(*header))
+    plaintext = AESGCM(reply_key).decrypt(content[:_NONCE_BYTES], content[_NONCE_BYTES:], reply[: _REPLY_STRUCT.size])
     return decode_message(plaintext, Result)

@@ -13,7 +13,8 @@ from typing import Annotated, NamedTuple
 
 import numpy as np
 
-MIN_PROTOCOL_VERSION = PROTOCOL_VERSION = 3
+# Of datagrams and of procedure calls. A server refuses every other version, and names the side to upgrade.
+PROTOCOL_VERSION = 3
 DEADLINE_MS = 150
 # An edge with spare capacity runs a release for the feed until it has waited this long, although its reply is late.
 FEED_DEADLINE_S = 1.0

@@ -159,6 +159,10 @@ GET_STATEMENT = Method(
     max_response_bytes=MAX_STATEMENT_BYTES,
     allows_revoked_peer=True,
 )
+# A device polls with this. The response holds no statement, so it fits into a datagram.
+GET_STATEMENT_NUMBER = Method(
+    "get_statement_number", Empty, StatementResponse, [Role.DEVICE], uses_datagrams=True, allows_revoked_peer=True
+)
 PUSH_STATEMENT = Method(
     "push_statement",
     SignedFleetStatement,

@@ -5,7 +5,6 @@ from typing import Annotated, ClassVar, Literal
 from msgspec import Meta, Struct
 
 from dpsplit.common.files import MAX_MODEL_BYTES as MAX_MODEL_BYTES
-from dpsplit.protocol.datagrams import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
 from dpsplit.protocol.identity import NAME_PATTERN, Role
 from dpsplit.protocol.method import Method
 from dpsplit.protocol.signatures import Signed, Statement
@@ -80,7 +79,6 @@ class OpenSessionRequest(Struct, frozen=True):
     camera: CameraDescription
     minimum_version: Count = 0
     is_optional: bool = False  # the device has a working session with another edge
-    protocol_version: Count = 1  # the highest that the device supports; a request of version 1 lacks the field
     is_standby: bool = False  # the session reserves no capacity until the device sends an epoch in it
     joins_rounds: bool = True  # the device's own configuration allows rounds
 
@@ -91,7 +89,6 @@ class SessionTicket(Struct, frozen=True):
     session_id: Annotated[int, Meta(ge=0, le=2**16 - 1)]
     key: Digest
     datagram_port: Annotated[int, Meta(ge=1, le=65535)]
-    protocol_version: Annotated[int, Meta(ge=MIN_PROTOCOL_VERSION, le=PROTOCOL_VERSION)] = PROTOCOL_VERSION
 
 
 class GetModelRequest(Struct, frozen=True):
@@ -124,7 +121,7 @@ class GetModelResponse(Struct, frozen=True):
 
 
 # Served by the edges.
-OPEN_SESSION = Method("open_session", OpenSessionRequest, SessionTicket, [Role.DEVICE])
+OPEN_SESSION = Method("open_session", OpenSessionRequest, SessionTicket, [Role.DEVICE], uses_datagrams=True)
 GET_MODEL = Method(
     "get_model", GetModelRequest, GetModelResponse, [Role.DEVICE, Role.EDGE], max_response_bytes=MODEL_PART_BYTES + 4096
 )

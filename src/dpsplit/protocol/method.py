@@ -4,13 +4,11 @@ from collections.abc import Collection
 from dataclasses import dataclass
 from typing import Generic, TypeVar
 
+from dpsplit.protocol.datagrams import PROTOCOL_VERSION
 from dpsplit.protocol.identity import Role
 
 RequestT = TypeVar("RequestT")
 ResponseT = TypeVar("ResponseT")
-
-# Releases 0.1 and 0.2 speak version 1.
-PROTOCOL_VERSION = 2
 
 
 @dataclass(frozen=True, eq=False)

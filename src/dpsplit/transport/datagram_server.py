@@ -1,27 +1,26 @@
 """A server's end of the calls in `protocol/datagram_calls.py`, on the UDP port with the number of its TCP port.
 
-Overload costs no throughput: the kernel drops what the socket's buffer cannot hold, and a request whose caller has
-stopped waiting reaches no handler.
+Overload costs no throughput: the kernel drops what the socket's buffer cannot hold, a request whose caller has stopped
+waiting reaches no handler, and a retransmission is answered from memory.
 """
 
 import asyncio
 import collections
-import contextlib
-import hashlib
 import socket
+import time
 from collections.abc import Awaitable, Callable
-from typing import Any, NamedTuple
+from typing import Any
 
-from cryptography.exceptions import InvalidTag
+import prometheus_client
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
-from dpsplit.common.errors import DpsplitError, InvalidInputError, UnavailableError
+from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.protocol import datagram_calls
-from dpsplit.protocol.datagram_calls import ReplyHeader, ReplyKind, Result
+from dpsplit.protocol.datagram_calls import OpenedRequest, Result, SignedKey
 from dpsplit.protocol.datagrams import MAX_DATAGRAM_BYTES
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.transport.credentials import Credentials
-from dpsplit.transport.runtime import Runtime
+from dpsplit.transport.udp_sockets import enlarge_buffers
 
 # The caller has proved that it holds its key. Only the handler can know whether that key is the named device's.
 CallHandler = Callable[[Identity, str, bytes], Awaitable[bytes]]
@@ -30,7 +29,11 @@ MAX_RUNNING_COUNT = 1024
 MAX_RUNNING_COUNT_PER_KEY = 8
 # The kernel doubles this, and then holds about 1,800 requests, which take under a second to answer.
 RECEIVE_BUFFER_BYTES = 2**21
-_MAX_READ_COUNT = 64  # before other tasks run
+# Other tasks run after this many datagrams.
+_MAX_READ_COUNT = 64
+# A signature serves every device that asks within this time, which shortens their deadlines by as much.
+_SIGNATURE_LIFETIME_MS = 100
+_CLEANUP_INTERVAL_S = 1.0
 _IP_PKTINFO = 8
 _PACKET_INFO_OPTIONS = {
     socket.AF_INET: (socket.IPPROTO_IP, _IP_PKTINFO),
@@ -39,43 +42,68 @@ _PACKET_INFO_OPTIONS = {
 _PACKET_INFO_BYTES = socket.CMSG_SPACE(20)
 
 
-class EphemeralKey(NamedTuple):
-    private_key: X25519PrivateKey
-    signed: datagram_calls.SignedKey
+class CallKey:
+    """A server's call key, and the requests that it has accepted under that key."""
+
+    def __init__(self, credentials: Credentials) -> None:
+        self.private_key = X25519PrivateKey.generate()
+        self._credentials = credentials
+        self._created_at_s = time.monotonic()
+        self._signed = self._sign_key()
+        # By request identifier: the deadline, and the reply, which is empty while the handler runs.
+        self.replies: dict[bytes, tuple[int, bytes]] = {}
+
+    @property
+    def age_ms(self) -> int:
+        return int(1000 * (time.monotonic() - self._created_at_s))
+
+    def get_signed_key(self) -> SignedKey:
+        if self.age_ms > self._signed.age_ms + _SIGNATURE_LIFETIME_MS:
+            self._signed = self._sign_key()
+        return self._signed
+
+    def forget_expired_requests(self) -> None:
+        age_ms = self.age_ms
+        self.replies = {key: entry for key, entry in self.replies.items() if entry[0] >= age_ms}
+
+    def _sign_key(self) -> SignedKey:
+        credentials = self._credentials
+        public_key = self.private_key.public_key().public_bytes_raw()
+        return datagram_calls.sign_call_key(
+            credentials.private_key, credentials.certificate_der, public_key, self.age_ms
+        )
 
 
-def generate_ephemeral_key(credentials: Credentials) -> EphemeralKey:
-    key = X25519PrivateKey.generate()
-    return EphemeralKey(
-        key, datagram_calls.sign_ephemeral_key(credentials.private_key, credentials.certificate_der, key)
-    )
+class DatagramServer:
+    def __init__(
+        self, credentials: Credentials, handle_call: CallHandler, registry: prometheus_client.CollectorRegistry
+    ) -> None:
+        self._credentials = credentials
+        self._handle_call = handle_call
+        self._key = CallKey(credentials)
+        self._free_slots = asyncio.Semaphore(MAX_RUNNING_COUNT)
+        self._running_counts: collections.Counter[bytes] = collections.Counter()  # by the digest of the caller's key
+        self._dropped_reply_counter = prometheus_client.Counter(
+            "dpsplit_dropped_call_replies", "Replies to datagram calls that could not be sent", registry=registry
+        )
 
+    async def serve_sockets(self, udp_sockets: list[socket.socket]) -> None:
+        """Answer the calls that reach `udp_sockets` until cancelled."""
+        async with asyncio.TaskGroup() as task_group:
+            for udp_socket in udp_sockets:
+                task_group.create_task(self._read_socket(udp_socket, task_group))
+            while True:
+                await asyncio.sleep(_CLEANUP_INTERVAL_S)
+                self._key.forget_expired_requests()
+                if self._key.age_ms >= 1000 * datagram_calls.CALL_KEY_LIFETIME_S:
+                    self._key = CallKey(self._credentials)
 
-async def serve_datagram_calls(runtime: Runtime, udp_socket: socket.socket, handle_call: CallHandler) -> None:
-    """Answer the calls that reach `udp_socket` until cancelled."""
-    udp_socket.setblocking(False)
-    udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
-    udp_socket.setsockopt(*_PACKET_INFO_OPTIONS[udp_socket.family], True)
-    loop, free_slots, is_readable = asyncio.get_running_loop(), asyncio.Semaphore(MAX_RUNNING_COUNT), asyncio.Event()
-    running_counts: collections.Counter[bytes] = collections.Counter()
-    ephemeral_key = generate_ephemeral_key(runtime.credentials)
-
-    async def replace_ephemeral_keys() -> None:
-        nonlocal ephemeral_key
-        while True:
-            await asyncio.sleep(datagram_calls.EPHEMERAL_KEY_LIFETIME_S)
-            ephemeral_key = generate_ephemeral_key(runtime.credentials)
-
-    async def answer_datagram(datagram: bytes, packet_info: list[Any], address: Any) -> None:
-        try:
-            if reply := await _build_reply(runtime, ephemeral_key, datagram, handle_call, running_counts):
-                with contextlib.suppress(OSError):  # a full buffer or a missing route loses the reply
-                    udp_socket.sendmsg([reply], packet_info, 0, address)  # from the address that the request had
-        finally:
-            free_slots.release()
-
-    async with asyncio.TaskGroup() as task_group:
-        task_group.create_task(replace_ephemeral_keys())
+    async def _read_socket(self, udp_socket: socket.socket, task_group: asyncio.TaskGroup) -> None:
+        udp_socket.setblocking(False)
+        enlarge_buffers(udp_socket, RECEIVE_BUFFER_BYTES)
+        udp_socket.setsockopt(*_PACKET_INFO_OPTIONS[udp_socket.family], True)
+        loop = asyncio.get_running_loop()
+        is_readable = asyncio.Event()
         while True:
             is_readable.clear()
             loop.add_reader(udp_socket.fileno(), is_readable.set)
@@ -84,47 +112,74 @@ async def serve_datagram_calls(runtime: Runtime, udp_socket: socket.socket, hand
             finally:
                 loop.remove_reader(udp_socket.fileno())
             for _ in range(_MAX_READ_COUNT):
-                await free_slots.acquire()
+                await self._free_slots.acquire()
                 try:
-                    datagram, packet_info, _, address = udp_socket.recvmsg(MAX_DATAGRAM_BYTES + 1, _PACKET_INFO_BYTES)
+                    request, packet_info, _, address = udp_socket.recvmsg(MAX_DATAGRAM_BYTES + 1, _PACKET_INFO_BYTES)
                 except BlockingIOError:
-                    free_slots.release()
+                    self._free_slots.release()
                     break
-                task_group.create_task(answer_datagram(datagram, packet_info, address))
+                task_group.create_task(self._answer_request(udp_socket, request, packet_info, address))
 
+    async def _answer_request(
+        self, udp_socket: socket.socket, request: bytes, packet_info: list[tuple[int, int, bytes]], address: Any
+    ) -> None:
+        try:
+            reply = await self._build_reply(request)
+        finally:
+            self._free_slots.release()
+        if len(reply) > len(request):
+            self._dropped_reply_counter.inc()
+        elif reply:
+            try:
+                udp_socket.sendmsg([reply], [_clear_interface(*item) for item in packet_info], 0, address)
+            except OSError:  # a full buffer, or no route
+                self._dropped_reply_counter.inc()
 
-async def _build_reply(
-    runtime: Runtime,
-    ephemeral_key: EphemeralKey,
-    datagram: bytes,
-    handle_call: CallHandler,
-    running_counts: collections.Counter[bytes],
-) -> bytes | None:
-    if (header := datagram_calls.read_request_header(datagram)) is None:
-        return None
-    credentials, now_s = runtime.credentials, runtime.get_wall_time_s()
-    try:
-        cipher, call = datagram_calls.decrypt_request(
-            credentials.private_key, ephemeral_key.private_key, header, datagram
-        )
-    except (ValueError, InvalidTag, InvalidInputError):
-        return datagram_calls.build_certificate_reply(header, ephemeral_key.signed)
-    if call.path == datagram_calls.EPHEMERAL_KEY_PATH:  # an error would make the device use format 1
-        result = Result(body=ephemeral_key.signed.ephemeral_key)
-        return datagram_calls.encrypt_reply(cipher, ReplyHeader(ReplyKind.RESULT, header.nonce, now_s), result)
-    if not now_s <= call.deadline_s <= now_s + datagram_calls.MAX_REQUEST_LIFETIME_S:
-        return datagram_calls.encrypt_reply(cipher, ReplyHeader(ReplyKind.EXPIRED, header.nonce, now_s), Result())
-    key_digest = hashlib.sha256(header.public_key).digest()
-    running_counts[key_digest] += 1
-    try:
-        if running_counts[key_digest] > MAX_RUNNING_COUNT_PER_KEY:
+    async def _build_reply(self, request: bytes) -> bytes:
+        """Return no bytes if `request` gets no reply."""
+        request_id = datagram_calls.read_request_id(request)
+        if request_id is None:
+            return b""
+        key = self._key
+        if request_id in key.replies:
+            return key.replies[request_id][1]
+        if datagram_calls.is_key_request(request):
+            return datagram_calls.build_key_reply(request_id, key.get_signed_key())
+        try:
+            opened = datagram_calls.open_request(key.private_key, request)
+        except datagram_calls.REJECTION_ERRORS:
+            return datagram_calls.build_key_reply(request_id, key.get_signed_key())
+        deadline_ms = opened.call.deadline_ms
+        if not 0 <= deadline_ms - key.age_ms <= datagram_calls.MAX_REQUEST_LIFETIME_MS:
+            return datagram_calls.seal_reply(request_id, opened.reply_key, Result(key.age_ms, is_expired=True))
+        key.replies[request_id] = deadline_ms, b""
+        try:
+            body = await self._run_handler(opened)
+            result = Result(key.age_ms, body=body)
+        except DpsplitError as error:
+            message = str(error).encode()[: datagram_calls.MAX_ERROR_BYTES]
+            result = Result(key.age_ms, error_code=error.code, body=message)
+        reply = datagram_calls.seal_reply(request_id, opened.reply_key, result)
+        key.replies[request_id] = deadline_ms, reply
+        return reply
+
+    async def _run_handler(self, opened: OpenedRequest) -> bytes:
+        key_digest, _, call = opened
+        if self._running_counts[key_digest] >= MAX_RUNNING_COUNT_PER_KEY:
             raise UnavailableError(f"device {call.device_id} has {MAX_RUNNING_COUNT_PER_KEY} calls in progress")
-        result = Result(body=await handle_call(Identity(Role.DEVICE, call.device_id, key_digest), call.path, call.body))
-    except DpsplitError as error:
-        result = Result(error.code, str(error).encode()[: datagram_calls.MAX_ERROR_BYTES])
-    finally:
-        running_counts[key_digest] -= 1
-        if not running_counts[key_digest]:
-            del running_counts[key_digest]
-    reply_header = ReplyHeader(ReplyKind.RESULT, header.nonce, runtime.get_wall_time_s())
-    return datagram_calls.encrypt_reply(cipher, reply_header, result)
+        self._running_counts[key_digest] += 1
+        try:
+            return await self._handle_call(Identity(Role.DEVICE, call.device_id, key_digest), call.path, call.body)
+        finally:
+            self._running_counts[key_digest] -= 1
+            if not self._running_counts[key_digest]:
+                del self._running_counts[key_digest]
+
+
+def _clear_interface(level: int, kind: int, packet_info: bytes) -> tuple[int, int, bytes]:
+    """Keep the address that the request had as the reply's source, and let the routing table choose the interface.
+
+    The interface index starts an `in_pktinfo`, and ends an `in6_pktinfo`: ip(7) and RFC 3542.
+    """
+    no_index = bytes(4)
+    return level, kind, no_index + packet_info[4:] if level == socket.IPPROTO_IP else packet_info[:16] + no_index

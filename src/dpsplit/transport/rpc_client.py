@@ -27,6 +27,7 @@ from dpsplit.common.errors import (
 )
 from dpsplit.configuration.endpoints import Endpoint, is_valid_host
 from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.datagrams import MAX_DATAGRAM_BYTES
 from dpsplit.protocol.identity import Identity, Role, read_identity
 from dpsplit.protocol.method import Method, RequestT, ResponseT
 from dpsplit.transport.certificate_validity import OwnValidity
@@ -45,7 +46,13 @@ _RETRY_TIMEOUT_S = 10
 _HEDGE_DELAY_S = 1.5
 _MAX_SOCKET_TIMEOUT_MS = 2**31 - 1
 _CLIENT_ROLES = (Role.DEVICE, Role.OPERATOR, Role.MONITOR)
-_UNKNOWN_PROCEDURE_TEXT = b"this server has no procedure at"  # how releases 0.1 and 0.2 refuse a later version
+# A timeout is the server's time. It is extended by this many round trips, which a call on a new TLS connection takes.
+_ROUND_TRIP_COUNT = 3
+# A timeout doubles the estimated round trip within these bounds (Karn's algorithm), until a reply gives a new one.
+_MIN_BACKOFF_ROUND_TRIP_S = 0.1
+_MAX_ROUND_TRIP_S = 2.0
+# A device's TCP segments are no larger than its datagrams, since a path may drop larger packets in silence.
+_MAX_SEGMENT_BYTES = MAX_DATAGRAM_BYTES + 8 - 20  # the UDP header for the TCP header
 
 _ServerT = TypeVar("_ServerT")
 
@@ -66,6 +73,12 @@ _current_call: contextvars.ContextVar[_Call] = contextvars.ContextVar("current_c
 @functools.lru_cache(maxsize=1024)
 def _read_server_identity(der_bytes: bytes) -> Identity:
     return read_identity(x509.load_der_x509_certificate(der_bytes))
+
+
+def _create_device_socket(address_info: aiohttp.AddrInfoType) -> socket.socket:
+    tcp_socket = socket.socket(*address_info[:3])
+    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, _MAX_SEGMENT_BYTES)
+    return tcp_socket
 
 
 class _Connector(aiohttp.TCPConnector):
@@ -106,6 +119,7 @@ class RpcClient:
         self._network = network
         self._datagrams = DatagramClient(credentials, fleet)
         self._sessions: dict[Role, aiohttp.ClientSession] = {}
+        self._round_trip_s = 0.0  # from datagram calls, so only a device has one
 
     async def call_method(
         self,
@@ -122,18 +136,23 @@ class RpcClient:
         self, endpoint: Endpoint, method: Method[RequestT, ResponseT], request: RequestT, *, timeout_s: float
     ) -> tuple[Identity | None, ResponseT]:
         """Like `call_method`, and also return the identity of the server."""
-        body, call = encode_message(request), _Call(method.allows_revoked_peer, timeout_s)
-        if method.uses_datagrams:
-            send = functools.partial(self._datagrams.send_request, endpoint, method.path, body, timeout_s=timeout_s)
-        else:
-            send = functools.partial(self._post_request, endpoint, method, body, call)
+        timeout_s += _ROUND_TRIP_COUNT * self._round_trip_s
+        body = encode_message(request)
+        call = _Call(method.allows_revoked_peer, timeout_s)
+        send_request = self._send_datagram_request if method.uses_datagrams else self._post_request
+        send = functools.partial(send_request, endpoint, method, body, call)
+        started_at_s = time.monotonic()
         try:
             async with asyncio.timeout(timeout_s):
                 response = await self._network.exchange(endpoint, method.name, body, send)
+            if method.uses_datagrams:
+                self._round_trip_s = min(time.monotonic() - started_at_s, _MAX_ROUND_TRIP_S)
         except (OSError, aiohttp.ClientError) as error:
+            if method.uses_datagrams and isinstance(error, TimeoutError):
+                self._round_trip_s = min(max(2 * self._round_trip_s, _MIN_BACKOFF_ROUND_TRIP_S), _MAX_ROUND_TRIP_S)
             # In TLS 1.3, a client whose certificate is rejected often sees only a closed connection.
             source = " from DNS" if is_awaiting_first_answer(endpoint.host) else ""
-            cause = self._validity.find_problem() or str(error) or f"no answer{source} within {timeout_s:g} s"
+            cause = self._validity.find_problem() or str(error) or f"no answer{source} within {round(timeout_s, 2):g} s"
             address = f"{endpoint.host}:{endpoint.port}{' (UDP)' if method.uses_datagrams else ''}"
             raise UnavailableError(
                 f"{method.name} on {endpoint.role} {endpoint.name} at {address} failed: {cause}"
@@ -159,6 +178,7 @@ class RpcClient:
                 self._fleet,
                 resolver=HttpResolver(),
                 use_dns_cache=False,
+                socket_factory=_create_device_socket if self._credentials.identity.role is Role.DEVICE else None,
                 limit=0,
                 limit_per_host=256,
                 keepalive_timeout=KEEPALIVE_TIMEOUT_S,
@@ -170,6 +190,12 @@ class RpcClient:
                 auto_decompress=False,
             )
         return self._sessions[server_role]
+
+    async def _send_datagram_request(
+        self, endpoint: Endpoint, method: Method[RequestT, ResponseT], body: bytes, call: _Call
+    ) -> bytes:
+        call.server, response = await self._datagrams.send_request(endpoint, method, body, timeout_s=call.timeout_s)
+        return response
 
     async def _post_request(
         self, endpoint: Endpoint, method: Method[RequestT, ResponseT], body: bytes, call: _Call
@@ -188,11 +214,6 @@ class RpcClient:
                 )
             content = await response.read()
         if not response.ok:
-            if content.startswith(_UNKNOWN_PROCEDURE_TEXT):
-                raise UnavailableError(
-                    f"{endpoint.role} {endpoint.name} does not serve {method.name} in protocol version "
-                    f"{method.version}; upgrade that server"
-                )
             code = response.headers.get(ERROR_CODE_HEADER, UnavailableError.code)
             raise build_error(code, content.decode(errors="replace"))
         return content

@@ -25,16 +25,17 @@ from dpsplit.common.errors import (
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.common.version import get_software_version
 from dpsplit.protocol.codec import decode_message, encode_message
-from dpsplit.protocol.fleet_statement import GET_STATEMENT, PUSH_STATEMENT
+from dpsplit.protocol.datagrams import PROTOCOL_VERSION
+from dpsplit.protocol.fleet_statement import GET_STATEMENT, GET_STATEMENT_NUMBER, PUSH_STATEMENT
 from dpsplit.protocol.health_messages import GET_HEALTH, HEALTH_CHECK_TIMEOUT_S, LIST_OUTDATED_DEVICES, ServerHealth
 from dpsplit.protocol.identity import Identity, Role, read_identity
 from dpsplit.protocol.messages import Empty
-from dpsplit.protocol.method import PROTOCOL_VERSION, Method
+from dpsplit.protocol.method import Method
 from dpsplit.transport import statement_relay
 from dpsplit.transport.binding import bind_sockets
 from dpsplit.transport.caller_limits import CallerLimits
 from dpsplit.transport.certificate_validity import EXPIRY_WARNING_S, CallerCertificates, OwnValidity
-from dpsplit.transport.datagram_server import serve_datagram_calls
+from dpsplit.transport.datagram_server import DatagramServer
 from dpsplit.transport.http_connection import HttpConnection, RequestHead, Response
 from dpsplit.transport.listener import accept_connections, open_listeners
 from dpsplit.transport.rpc_client import ERROR_CODE_HEADER, KEEPALIVE_TIMEOUT_S, MAX_ERROR_BYTES
@@ -73,11 +74,11 @@ async def serve_methods(
     with contextlib.ExitStack() as stack:
         address = runtime.endpoint.bind_host, runtime.endpoint.bind_port
         listeners = list(map(stack.enter_context, await asyncio.to_thread(open_listeners, *address)))
-        udp_sockets: list[socket.socket] = []
-        if any(method.uses_datagrams for method in handlers):
-            udp_sockets += map(stack.enter_context, await asyncio.to_thread(bind_sockets, *address, socket.SOCK_DGRAM))
         coroutines = [accept_connections(item, server.serve_connection) for item in listeners]
-        coroutines += [serve_datagram_calls(runtime, item, server.answer_datagram_call) for item in udp_sockets]
+        if any(method.uses_datagrams for method in handlers):
+            udp_sockets = await asyncio.to_thread(bind_sockets, *address, socket.SOCK_DGRAM)
+            datagram_server = DatagramServer(runtime.credentials, server.answer_datagram_call, registry)
+            coroutines.append(datagram_server.serve_sockets(list(map(stack.enter_context, udp_sockets))))
         tasks = [runtime.health.start_task(coroutine) for coroutine in (*coroutines, server.log_certificate_expiry())]
         try:
             await statement_relay.synchronize_server(runtime)
@@ -113,6 +114,7 @@ class _Server:
             GET_HEALTH: self._get_health,
             LIST_OUTDATED_DEVICES: self._list_outdated_devices,
             GET_STATEMENT: functools.partial(statement_relay.serve_statement, runtime.fleet),
+            GET_STATEMENT_NUMBER: functools.partial(statement_relay.serve_statement_number, runtime.fleet),
             PUSH_STATEMENT: functools.partial(statement_relay.accept_statement, runtime.fleet),
             **handlers,
         }
@@ -166,9 +168,10 @@ class _Server:
             raise UnavailableError(f"{self._identity.role} {self._identity.name} does not serve {path[:80]} over UDP")
         code = "OK"
         try:
-            self._authorize_caller(caller)
+            self._authorize_caller(caller, method)
             response = encode_message(await handler(caller, decode_message(body, method.request_type)))
-            self._outdated_devices.pop(caller.name, None)
+            if method is not GET_STATEMENT_NUMBER:  # which checks no name
+                self._outdated_devices.pop(caller.name, None)
             return response
         except DpsplitError as error:
             code = error.code
@@ -188,6 +191,8 @@ class _Server:
                 self._check_version(head.path, caller)
                 self._authorize_caller(caller)
                 return await self._serve_monitoring(head.path, caller)
+            if caller.role is Role.DEVICE:
+                self._outdated_devices.pop(caller.name, None)
             self._authorize_caller(caller, method)
             if caller.role not in method.callers:
                 raise PermissionDeniedError(f"the role {caller.role} may not call {method.name}")
@@ -214,8 +219,6 @@ class _Server:
         return response
 
     def _authorize_caller(self, caller: Identity, method: Method[Any, Any] | None = None) -> None:
-        if method and caller.role is Role.DEVICE:
-            self._outdated_devices.pop(caller.name, None)
         if method and method.allows_revoked_peer:
             return
         if self._fleet.is_revoked(self._identity):

@@ -13,6 +13,7 @@ from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol.fleet_statement import (
     GET_STATEMENT,
+    GET_STATEMENT_NUMBER,
     PUSH_STATEMENT,
     REPORT_STATEMENT,
     SignedFleetStatement,
@@ -20,6 +21,7 @@ from dpsplit.protocol.fleet_statement import (
     StatementResponse,
 )
 from dpsplit.protocol.identity import Identity, Role
+from dpsplit.protocol.messages import Empty
 from dpsplit.transport.fleet_state import FleetState, merge_endpoints
 from dpsplit.transport.rpc_client import generate_backoff_delays, hedge_calls
 from dpsplit.transport.runtime import Runtime
@@ -52,6 +54,10 @@ async def serve_statement(fleet: FleetState, caller: Identity, request: Statemen
     return StatementResponse(fleet.statement.number, fleet.current.is_set(), signed)
 
 
+async def serve_statement_number(fleet: FleetState, caller: Identity, request: Empty) -> StatementResponse:
+    return StatementResponse(fleet.statement.number, fleet.current.is_set(), None)
+
+
 async def accept_statement(fleet: FleetState, caller: Identity, signed: SignedFleetStatement) -> int:
     """A server that is not current may not know that the signer is revoked, so it accepts nothing."""
     await fleet.wait_until_current()
@@ -68,7 +74,10 @@ async def fetch_statement(runtime: Runtime, endpoint: Endpoint, *, timeout_s: fl
     """
     fleet, call_method = runtime.fleet, runtime.client.call_identified_method
     # A large statement needs a longer timeout than a silent server deserves, so the first call asks for none.
-    server, response = await call_method(endpoint, GET_STATEMENT, StatementRequest(2**63 - 1), timeout_s=timeout_s)
+    if runtime.role is Role.DEVICE:  # a fleet's polls would otherwise be most of an edge's TLS handshakes
+        server, response = await call_method(endpoint, GET_STATEMENT_NUMBER, Empty(), timeout_s=timeout_s)
+    else:
+        server, response = await call_method(endpoint, GET_STATEMENT, StatementRequest(2**63 - 1), timeout_s=timeout_s)
     if response.number >= fleet.min_new_number:
         request = StatementRequest(fleet.min_new_number)
         server, response = await call_method(endpoint, GET_STATEMENT, request, timeout_s=_TRANSFER_TIMEOUT_S)

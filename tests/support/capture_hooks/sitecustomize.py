@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import shutil
 from pathlib import Path
 
 import aiohttp
@@ -16,21 +15,19 @@ from dpsplit.transport.credentials import Credentials
 from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S, _Call
 
 _build_context, _submit_frame = Credentials.build_context, PrecomputedDevice.submit_frame
-_generate_ephemeral_key = datagram_server.generate_ephemeral_key
 
 
 def build_context(credentials, *arguments):
     context = _build_context(credentials, *arguments)
     context.keylog_filename = os.environ["CAPTURE_KEY_LOG"]
-    if "accountant" in credentials.key_path.parts:  # its key decrypts the devices' datagram calls
-        shutil.copyfile(credentials.key_path, Path(context.keylog_filename).with_name("accountant.pem"))
     return context
 
 
-def generate_ephemeral_key(credentials):
-    key = _generate_ephemeral_key(credentials)
-    Path(os.environ["CAPTURE_KEY_LOG"]).with_name("accountant.x25519").write_bytes(key.private_key.private_bytes_raw())
-    return key
+class LoggedCallKey(datagram_server.CallKey):
+    def __init__(self, credentials):
+        super().__init__(credentials)
+        path = Path(os.environ["CAPTURE_KEY_LOG"]).with_name(f"{credentials.identity.role}.{os.getpid()}.x25519")
+        path.write_bytes(self.private_key.private_bytes_raw())
 
 
 def submit_frame(device, frame):
@@ -65,4 +62,4 @@ def submit_frame(device, frame):
 
 recorder.RELEASE_SAMPLE_INTERVAL = 1  # the first releases, which are always sampled, hold few clean cells
 Credentials.build_context, PrecomputedDevice.submit_frame = build_context, submit_frame
-datagram_server.generate_ephemeral_key = generate_ephemeral_key
+datagram_server.CallKey = LoggedCallKey
