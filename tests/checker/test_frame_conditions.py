@@ -1,6 +1,8 @@
 """Each defect of the frame path violates its condition, and a correct history violates none."""
 
 import copy
+import random
+import types
 
 import numpy as np
 import pytest
@@ -250,8 +252,7 @@ def test_decoys_in_half_of_the_grid_are_a_violation(script, assert_violation, mo
 
 @pytest.mark.parametrize(("names", "frame_count"), [(("camera-0", "camera-1"), 1), (("camera",), 8)])
 def test_repeated_key_stream_is_a_violation(script, assert_violation, monkeypatch, names, frame_count):
-    original = release.draw_bytes
-    monkeypatch.setattr(release, "draw_bytes", lambda size_bytes: original(size_bytes, bytes(32)))
+    monkeypatch.setattr(release, "os", types.SimpleNamespace(urandom=lambda size: random.Random(0).randbytes(size)))
     record_frames(script, frame_count=frame_count, names=names)
     assert_violation("P4", "repeat those of")
 

@@ -1,8 +1,10 @@
+import functools
 import gc
 import itertools
 import math
 import sys
 from fractions import Fraction
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -12,7 +14,7 @@ from scipy import stats
 
 from dpsplit.privacy import levels, release
 from dpsplit.privacy.layout import get_layout
-from dpsplit.privacy.levels import MAX_CELL_COUNT, PROBABILITY_STEPS, Level, build_level
+from dpsplit.privacy.levels import MAX_CELL_COUNT, PROBABILITY_STEPS, Level, build_level, tabulate_draw_counts
 from dpsplit.privacy.release import NO_CELL, Release, create_release, sample_cells
 
 LAYOUT = get_layout((-0.7, -0.5, 0.2))
@@ -24,21 +26,45 @@ def build_clean_cells(cells):
     return np.array([*cells, *[NO_CELL] * (MAX_CELL_COUNT - len(cells))], np.int32)
 
 
+@functools.cache
+def compute_subset_probability(size, level):
+    """Return the exact probability that the tabulated number of uniform draws hits one given set of indexes."""
+    limits = [0, *map(int.from_bytes, tabulate_draw_counts(level.index_count, level.decoy_threshold)), 2**256]
+    probability = 0
+    for draw_count, (lower, upper) in enumerate(itertools.pairwise(limits)):
+        onto_count = sum((-1) ** k * math.comb(size, k) * (size - k) ** draw_count for k in range(size + 1))
+        probability += Fraction((upper - lower) * onto_count, 2**256 * level.index_count**draw_count)
+    return probability
+
+
 def enumerate_distribution(cells, level, monkeypatch):
-    """Run the production sampler on every outcome of its draws, and sum each output's exact probability."""
-    thresholds = [level.decoy_threshold] * level.cell_count + [level.dropout_threshold]
+    """Run the production sampler on every set of drawn indexes, and sum each output's exact probability."""
+    limits = (bytes(32), *tabulate_draw_counts(level.index_count, level.decoy_threshold))
     distribution = {}
-    for outcomes in itertools.product([True, False], repeat=len(thresholds)):
-        # Each draw is the last value below its threshold, or the first one that is not.
-        draws = np.array(thresholds, np.uint16) - np.array(outcomes, np.uint16)
-        monkeypatch.setattr(release, "draw_bytes", lambda _, draws=draws: draws.tobytes())
+    for is_dropped, *is_drawn in itertools.product([True, False], repeat=1 + level.index_count):
+        # Each index is drawn twice, once with high bits. The other draws are at the limits of their outcomes.
+        indexes = np.flatnonzero(is_drawn)
+        draws = np.concatenate([indexes, indexes + 2**31]).astype(np.uint32)
+        header = (level.dropout_threshold - is_dropped).to_bytes(2) + limits[len(draws)]
+        contents = [header, draws.tobytes() + bytes(4 * level.max_cell_count + 4)]
+        monkeypatch.setattr(release, "os", mock.Mock(urandom=mock.Mock(side_effect=contents)))
         output = tuple(sample_cells(build_clean_cells(cells), level).tolist())
-        probability = math.prod(
-            Fraction(threshold if is_below else PROBABILITY_STEPS - threshold, PROBABILITY_STEPS)
-            for threshold, is_below in zip(thresholds, outcomes, strict=True)
-        )
+        assert [call.args[0] for call in release.os.urandom.mock_calls] == list(map(len, contents))
+        dropout = Fraction(level.dropout_threshold, PROBABILITY_STEPS)
+        probability = (dropout if is_dropped else 1 - dropout) * compute_subset_probability(len(indexes), level)
         distribution[output] = distribution.get(output, 0) + probability
     return distribution
+
+
+@pytest.mark.parametrize("level", [SMALL_LEVEL, LAYOUT.get_level(8000), LAYOUT.get_level(64_000)])
+def test_draws_make_each_cell_an_independent_decoy(level):
+    """The probability that no draw hits a set, for every size of the set, determines the whole distribution."""
+    limits = [0, *map(int.from_bytes, tabulate_draw_counts(level.index_count, level.decoy_threshold)), 2**256]
+    for size in (1, 2, 3, 4, level.cell_count // 4):
+        miss_probability = 1 - Fraction(size, level.index_count)
+        weights = (upper - lower for lower, upper in itertools.pairwise(limits))
+        probability = sum(weight * miss_probability**count for count, weight in enumerate(weights)) / 2**256
+        assert abs(probability - (1 - Fraction(level.decoy_threshold, PROBABILITY_STEPS)) ** size) < 2**-250
 
 
 def test_exact_privacy_loss_on_a_small_grid_meets_the_cost(monkeypatch):

@@ -6,21 +6,25 @@ under decoys alone. The ratio of these limits bounds the ratio for any two video
 
     epsilon = ln(1 + (1 - g) / (g q^m)), with delta 0.
 
-g and q are multiples of 2^-16, so that a comparison with a random 16-bit integer draws each exactly.
+g and q are multiples of 2^-16, so that the bound can be compared with the cost in rational arithmetic.
 """
 
 import bisect
+import decimal
 import functools
 import math
 from dataclasses import dataclass
 from fractions import Fraction
 
 import numpy as np
+from numpy.typing import NDArray
 
 from dpsplit.privacy.accounting import COST_PER_EPSILON
 
 PROBABILITY_STEPS = 2**16
 MAX_CELL_COUNT = 10
+COUNT_DRAW_BYTES = 32  # of the uniform integer that decides how many indexes a release draws
+_DECIMAL_DIGIT_COUNT = 120  # the rounding errors stay far below the 78 digits of that integer
 # By epsilon: m for a grid of ordinary size, and g. journal/release-levels.md compares other values.
 _PARAMETERS = {8: (1, 0.2), 16: (2, 0.1), 32: (4, 0.03), 64: (MAX_CELL_COUNT, 0.03)}
 LEVEL_COSTS = tuple(epsilon * COST_PER_EPSILON for epsilon in _PARAMETERS)
@@ -54,6 +58,20 @@ class Level:
         return self.decoy_threshold / PROBABILITY_STEPS
 
     @functools.cached_property
+    def index_count(self) -> int:
+        """The power of two below which decoys are drawn, so that random bits give a uniform index."""
+        return 1 << (self.cell_count - 1).bit_length()
+
+    @functools.cached_property
+    def index_mask(self) -> NDArray[np.uint32]:
+        return np.array(self.index_count - 1, np.uint32)
+
+    @functools.cached_property
+    def index_limit(self) -> NDArray[np.uint32]:
+        """`cell_count` as an array, which NumPy need not convert for each release."""
+        return np.array(self.cell_count, np.uint32)
+
+    @functools.cached_property
     def index_dtype(self) -> np.dtype[np.unsignedinteger]:
         """The type of a payload's slots. Its largest value is no cell's index, and marks an empty slot."""
         return np.dtype("<u2" if self.cell_count < 2**16 else "<u4")
@@ -67,6 +85,26 @@ class Level:
     @functools.cached_property
     def payload_size_bytes(self) -> int:
         return self.slot_count * self.index_dtype.itemsize
+
+
+@functools.cache
+def tabulate_draw_counts(index_count: int, decoy_threshold: int) -> tuple[bytes, ...]:
+    """Return the distribution function of the Poisson number of draws after which each index is a decoy with rate q.
+
+    Each index is then drawn a Poisson number of times, with the mean -ln(1 - q), so it is absent with probability
+    1 - q. Entry k is the probability of at most k draws, as a big-endian fraction of `COUNT_DRAW_BYTES`.
+    """
+    scale = 256**COUNT_DRAW_BYTES
+    limits: list[bytes] = []
+    with decimal.localcontext(prec=_DECIMAL_DIGIT_COUNT):
+        mean = -index_count * (1 - decimal.Decimal(decoy_threshold) / PROBABILITY_STEPS).ln()
+        probability = (-mean).exp()
+        total = probability
+        while (limit := int(total * scale)) < scale - 1:
+            limits.append(limit.to_bytes(COUNT_DRAW_BYTES))
+            probability *= mean / len(limits)
+            total += probability
+    return tuple(limits)
 
 
 def satisfies_cost(cost: int, max_cell_count: int, dropout_threshold: int, decoy_threshold: int) -> bool:

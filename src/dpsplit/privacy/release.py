@@ -1,5 +1,7 @@
 """The decoy mechanism: the only code that turns values of a frame into bytes that may leave the device."""
 
+import bisect
+import os
 from dataclasses import InitVar, dataclass
 from typing import TypeAlias
 
@@ -7,13 +9,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.privacy.layout import STATUS_COUNT, ReleaseLayout
-from dpsplit.privacy.levels import Level
-from dpsplit.privacy.randomness import draw_bytes, draw_uniforms
+from dpsplit.privacy.levels import COUNT_DRAW_BYTES, MAX_CELL_COUNT, Level, tabulate_draw_counts
+from dpsplit.privacy.randomness import draw_uniforms
 
 # `MAX_CELL_COUNT` cell indexes, of which the clip keeps the first ones. An index outside the grid is no cell.
 CleanCells: TypeAlias = NDArray[np.int32]
 
 NO_CELL = -1
+_NO_CELLS = np.full(MAX_CELL_COUNT, NO_CELL, np.int32)
+_UINT32 = np.dtype(np.uint32)
 _CONSTRUCTION_TOKEN = object()
 
 
@@ -37,29 +41,40 @@ def create_release(clean_cells: CleanCells | None, *, cost: int, layout: Release
 
     None stands for a missed tick, whose payload holds decoys and its reserved cell. It takes the same operations.
     """
-    level, missed_cells = layout.get_level(cost), layout.missed_cells
-    cell_indexes = sample_cells(missed_cells if clean_cells is None else clean_cells, level)
-    reports_miss = len(cell_indexes) > 0 and cell_indexes.item(-1) == layout.cell_count
-    first_index, last_cells = layout.grid.cell_count, cell_indexes[-STATUS_COUNT - 1 :].tolist()
-    statuses = tuple(cell - first_index for cell in last_cells if first_index <= cell < layout.cell_count)
+    level = layout.get_level(cost)
+    cell_indexes = sample_cells(layout.missed_cells if clean_cells is None else clean_cells, level)
+    reports_miss = False
+    statuses: tuple[int, ...] = ()
+    first_index = layout.grid.cell_count
+    if len(cell_indexes) and cell_indexes.item(-1) >= first_index:
+        last_cells = cell_indexes[-STATUS_COUNT - 1 :].tolist()
+        reports_miss = last_cells[-1] == layout.cell_count
+        statuses = tuple(cell - first_index for cell in last_cells if first_index <= cell < layout.cell_count)
     return Release(encode_payload(cell_indexes, level), cost, reports_miss, _CONSTRUCTION_TOKEN, statuses)
 
 
-def sample_cells(clean_cells: CleanCells, level: Level) -> NDArray[np.intp]:
+def sample_cells(clean_cells: CleanCells, level: Level) -> NDArray[np.uint32]:
     """Return the released cells in ascending order. Until they are drawn, no branch or size depends on a clean value.
 
-    The guarantee depends on this function alone. What follows it reads only its result.
+    A Poisson number of uniform indexes includes each index independently of all others, so the decoys take about 50
+    random values, and not one for each cell. The guarantee depends on this function alone. What follows it reads only
+    its result.
     """
-    count = level.cell_count
-    draws = np.frombuffer(draw_bytes(2 * count + 2), np.uint16, count + 1)
-    is_released = draws < level.decoy_threshold
-    # The last draw decides the dropout. Its entry is no cell, and takes the indexes that must have no effect.
-    indexes = np.minimum(clean_cells[: level.max_cell_count].astype(np.uint32), count)
-    is_released[np.where(draws[count] < level.dropout_threshold, count, indexes)] = True
-    return is_released[:count].nonzero()[0]
+    clip_count = level.max_cell_count
+    header = os.urandom(2 + COUNT_DRAW_BYTES)
+    is_dropped = 256 * header[0] + header[1] < level.dropout_threshold
+    draw_count = bisect.bisect(tabulate_draw_counts(level.index_count, level.decoy_threshold), header[2:])
+    indexes = np.frombuffer(os.urandom(4 * (draw_count + clip_count + 1)), _UINT32) & level.index_mask
+    indexes[draw_count:-1] = (clean_cells, _NO_CELLS)[is_dropped][:clip_count]  # a negative one becomes 2^31 or more
+    indexes[-1] = level.cell_count  # no cell, so that each cell has a successor
+    indexes.sort()
+    end = indexes.searchsorted(level.index_limit)
+    cells = indexes[:end]
+    distinct_cells: NDArray[np.uint32] = cells[cells != indexes[1 : end + 1]]
+    return distinct_cells
 
 
-def encode_payload(cell_indexes: NDArray[np.intp], level: Level) -> bytes:
+def encode_payload(cell_indexes: NDArray[np.integer], level: Level) -> bytes:
     """Fill the level's slots. About one release in 200 has more cells than slots, and keeps a random subset."""
     if len(cell_indexes) > level.slot_count:
         cell_indexes = np.sort(cell_indexes[draw_uniforms(len(cell_indexes)).argsort()[: level.slot_count]])
