@@ -4,6 +4,7 @@ import shutil
 import types
 
 import msgspec
+import numpy as np
 import pytest
 
 from dpsplit.device.frames import Reason
@@ -22,6 +23,7 @@ from dpsplit.simulation.recorded_events import ResultSampled
 from dpsplit.simulation.report import write_report
 from dpsplit.simulation.report.conditions import CONDITION_TITLES
 from dpsplit.simulation.report.content import build_report
+from dpsplit.simulation.trace import Trace, save_trace
 from tests.support.scripted_history import FPS, ScriptedDevice, start_device
 from tests.support.scripted_round import close_round, send_upload
 
@@ -411,3 +413,15 @@ def test_f1_is_missed_by_a_refused_query_outside_feed_faults(script, role, expec
     (script.directory / FILE_NAME).write_bytes(encode_message({"camera-0": observations}))
     report = build_report(check_history(script.directory))
     assert (report["feed"]["refused_count"], report["metrics"]["F1"]["is_met"]) == (expected_count, not expected_count)
+
+
+@pytest.mark.parametrize(("lost_until_s", "is_met"), [(10, True), (12, False)])
+def test_d5_excuses_only_the_frames_that_a_trace_rules_out(script, lost_until_s, is_met):
+    record_devices(script, [range(5, lost_until_s)], duration_s=20)
+    run_record = read_run_record(script.directory)
+    devices = [msgspec.structs.replace(device, trace_position=0.0) for device in run_record.devices]
+    write_run_record(script.directory, msgspec.structs.replace(run_record, devices=devices))
+    save_trace(script.directory, Trace(np.array([[5.5, 0.05], [10.5, 0.11], [100, 0.05]])))
+    report = build_report(check_history(script.directory))
+    assert report["metrics"]["D5"]["is_met"] == is_met
+    assert report["trace"] == {"allowed_fraction": 0.75, "offloaded_fraction": 1 - (lost_until_s - 5) / 20}

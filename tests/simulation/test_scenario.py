@@ -10,8 +10,8 @@ from dpsplit.protocol.identity import Role
 from dpsplit.simulation.demo import build_demo_scenario
 from dpsplit.simulation.fleet import Fleet
 from dpsplit.simulation.placement import Placement, build_cluster_table
-from dpsplit.simulation.random_schedule import add_random_faults
-from dpsplit.simulation.scenario import SIMULATED_ROLES, TRIGGER_EVENTS, Action, Scenario, load_scenario
+from dpsplit.simulation.random_schedule import RANDOM_ACTIONS, add_random_faults
+from dpsplit.simulation.scenario import SIMULATED_ROLES, TRIGGER_EVENTS, Scenario, load_scenario
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "scenarios"
 MINIMAL_TABLE = {"seed": 1, "duration_s": 60, "fleet": {"device_count": 100}}
@@ -116,7 +116,10 @@ def test_random_schedules_repeat_and_cover_every_action_role_and_event():
     assert add_random_faults(base, 1) == add_random_faults(base, 1) != add_random_faults(base, 2)
     faults = [fault for seed in range(100) for fault in add_random_faults(base, seed).faults]
     # `pause_worker` has one role, and `drop_datagrams` two. Wiping the helper is refused.
-    assert len({(fault.role, fault.action) for fault in faults}) == len(SIMULATED_ROLES) * (len(Action) - 2) + 3 - 1
+    assert (
+        len({(fault.role, fault.action) for fault in faults})
+        == len(SIMULATED_ROLES) * (len(RANDOM_ACTIONS) - 2) + 3 - 1
+    )
     assert {fault.on_event for fault in faults} == {None}.union(*TRIGGER_EVENTS.values())
 
 

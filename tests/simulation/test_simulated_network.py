@@ -11,7 +11,7 @@ from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.method import Method
 from dpsplit.simulation.fault_table import FaultTable
-from dpsplit.simulation.network import SimulatedNetwork
+from dpsplit.simulation.network import SimulatedNetwork, build_uniform_link
 from dpsplit.simulation.placement import Placement
 from dpsplit.simulation.rendezvous import HostGroup, RemoteRendezvous, derive_cipher, serve_rendezvous
 from dpsplit.simulation.scenario import NetworkSettings
@@ -28,7 +28,7 @@ async def link(deployment, tmp_path):
     """Yield the runner's fault table, a function that calls a server, and the requests that the server received."""
     table, requests = FaultTable.create(tmp_path / "table", [Role.ACCOUNTANT, Role.DEVICE]), []
     server = deployment.build_runtime(Role.ACCOUNTANT)
-    latency = NetworkSettings(round_trip_ms=ROUND_TRIP_MS)
+    latency = build_uniform_link(NetworkSettings(round_trip_ms=ROUND_TRIP_MS))
     network = SimulatedNetwork(FaultTable(tmp_path / "table"), DEVICE_ROW, {server.name: SERVER_ROW}, latency)
     device = deployment.build_runtime(Role.DEVICE, "camera", network=network)
 

@@ -24,6 +24,7 @@ from dpsplit.simulation.layout import Layout
 from dpsplit.simulation.placement import Placement, build_cluster_table
 from dpsplit.simulation.rendezvous import HostGroup
 from dpsplit.simulation.scenario import Scenario
+from dpsplit.simulation.trace import load_trace, save_trace
 
 _MARKER_FILE_NAME = ".dpsplit-simulation"
 _REPORT_FILE_NAMES = ("report.json", "report.html")
@@ -71,6 +72,8 @@ async def prepare_deployment(
             except InvalidInputError as error:
                 raise InvalidInputError(f"{model_path}: {error}") from error
         await asyncio.to_thread(_remove_paths, _list_owned_paths(layout))
+        if scenario.network.trace is not None:
+            save_trace(layout.history_directory, load_trace(scenario.network.trace))
         table = build_cluster_table(scenario, placement)
 
         def build_archive() -> bytes:

@@ -11,7 +11,7 @@ from dpsplit.protocol.identity import Role
 
 NO_TRIGGER = -1
 _HEADER_SIZE = 4
-_COLUMN_COUNT = 11 + len(Role)
+_COLUMN_COUNT = 15 + len(Role)
 _VALUE_BYTES = 8
 # The simulated wall time while time 0 is not yet chosen. It is negative, so the coordinator opens no round.
 _TIME_BEFORE_START_S = -0.25
@@ -38,7 +38,11 @@ class FaultTable:
         # For live progress only: the report counts the history.
         self.offloaded_counts, self.local_counts, self.ineligible_counts = columns[4:7]
         self.request_drop_counts, self.datagram_drop_counts, self.byte_durations_s = columns[7:10]
-        self._role_indexes, *self._role_partition_counts = columns[10:]
+        self.stall_counts = columns[10]
+        self.extra_delays_s = columns[11]
+        self.address_numbers = columns[12]  # rises with each change of a device's address
+        self.link_fault_counts = columns[13]  # while it is 0, no other column affects the row's datagrams
+        self._role_indexes, *self._role_partition_counts = columns[14:]
 
     @classmethod
     def create(cls, path: Path, roles: Sequence[Role]) -> "FaultTable":

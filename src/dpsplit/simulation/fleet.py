@@ -27,6 +27,7 @@ class DevicePlan:
     phase_s: float  # the time of the first capture
     is_precomputed: bool
     fps: float
+    trace_position: float | None  # the share of `network.trace` that precedes time 0, if the device replays it
 
 
 @dataclass(frozen=True, slots=True)
@@ -63,18 +64,21 @@ class Fleet:
         precomputed_count = round(settings.precomputed_fraction * device_count)
         precomputed_fps = settings.precomputed_fps or settings.fps
         rates = [precomputed_fps if rank < precomputed_count else settings.fps for rank in precomputation_ranks]
+        is_moving = [rank < round(settings.bus_fraction * device_count) for rank in bus_ranks]
+        has_trace = scenario.network.trace is not None
         self.devices = [
             DevicePlan(
                 device_id=f"camera-{index:05}",
                 index=index,
                 district=district,
-                is_moving=bus_ranks[index] < round(settings.bus_fraction * device_count),
+                is_moving=is_moving[index],
                 condition=settings.conditions[condition_ranks[index] % len(settings.conditions)],
                 activity=min(1, activity_weights[activity_ranks[index]] / mean_activity_weight),
                 has_low_budget=budget_ranks[index] < round(settings.low_budget_fraction * device_count),
                 phase_s=phase_ranks[index] / device_count / rates[index],
                 is_precomputed=precomputation_ranks[index] < precomputed_count,
                 fps=rates[index],
+                trace_position=generator.random() if has_trace and is_moving[index] else None,
             )
             for index, district in enumerate(districts)
         ]

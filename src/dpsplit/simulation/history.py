@@ -2,6 +2,7 @@
 
     run.json                     the RunRecord of this host
     final.msgpack                the FinalState, read after recovery
+    trace.npy                    the scenario's `network.trace`, if it has one
     ROLE/NAME/RUN.frames         one process run's fixed-size records (history_frames.py)
     ROLE/NAME/RUN.events         the same run's other records (history_events.py)
     scanned/DIGEST               marks a model download that has been scanned for canaries
@@ -48,6 +49,7 @@ class DeviceRecord(Struct, frozen=True):
     feature_budget: int
     training_budget: int
     is_precomputed: bool = False
+    trace_position: float | None = None
 
 
 class FaultRecord(Struct, frozen=True):

@@ -85,6 +85,7 @@ def build_run_record(
                 device.condition,
                 *budgets,
                 device.is_precomputed,
+                device.trace_position,
             )
         )
     return RunRecord(

@@ -129,11 +129,11 @@ class Injector:
         if is_printed:
             self.print_message(f"fault begins: {description}")
 
-        async def hold_target(key: ProcessKey) -> None:
+        async def hold_target(position: int, key: ProcessKey) -> None:
             async with self._apply_action(fault_index, fault, key):
-                await self._sleep_until(end_s)
+                await self._sleep_until(end_s - fault.ramp_s * position / len(keys))
 
-        await run_concurrently(*map(hold_target, keys))
+        await run_concurrently(*(hold_target(position, key) for position, key in enumerate(keys)))
         injected_fault.record = build_record(self.table.get_time_s())
         if is_printed:
             self.print_message(f"fault ends: {description}")
@@ -147,15 +147,25 @@ class Injector:
             Action.DROP_DATAGRAMS: (self.table.datagram_drop_counts, 1),
             # A multiple of 2^-40, so that the column returns to exactly zero.
             Action.SLOW_LINK: (self.table.byte_durations_s, round(2**40 * 0.008 / (fault.rate_kbit_s or 1)) / 2**40),
+            Action.DELAY_LINK: (self.table.extra_delays_s, round(2**40 * (fault.delay_ms or 0) / 1000) / 2**40),
+            Action.STALL_LINK: (self.table.stall_counts, 1),
             Action.CLOCK_SKEW: (self.table.clock_offsets_s, fault.offset_s or 0),
         }
+        row = self._rows[key]
         if fault.action in table_changes:
             column, amount = table_changes[fault.action]
-            column[self._rows[key]] += amount
+            column[row] += amount
+            self.table.link_fault_counts[row] += 1
             try:
                 yield
             finally:
-                column[self._rows[key]] -= amount
+                column[row] -= amount
+                self.table.link_fault_counts[row] -= 1
+        elif fault.action is Action.CHANGE_ADDRESS:
+            self.table.link_fault_counts[row] += 1  # for good, since each channel follows at its next datagram
+            self.table.address_numbers[row] += 1
+            yield
+            self.table.address_numbers[row] += fault.duration_s is not None
         elif (controller := self.controllers.get(key)) is None:
             yield
         elif fault.action is Action.PAUSE_WORKER:

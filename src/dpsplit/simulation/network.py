@@ -3,23 +3,64 @@
 import asyncio
 import functools
 import math
-import operator
 import random
 import time
 from collections.abc import Awaitable, Callable, Mapping
-from typing import NamedTuple
+from typing import Protocol
 
 from dpsplit.common.errors import DpsplitError
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.device.driver import CallAt
+from dpsplit.protocol import budget_messages, edge_messages, fleet_statement, messages, round_messages
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import SessionTicket
+from dpsplit.protocol.method import Method
 from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.scenario import NetworkSettings
+from dpsplit.simulation.trace import Trace
+from dpsplit.transport.datagram_channel import DatagramChannel
 from dpsplit.transport.network import Channel, Network
+from dpsplit.transport.rpc_client import KEEPALIVE_TIMEOUT_S
 
+DEVICE_METHODS = {
+    method.name: method
+    for module in (budget_messages, edge_messages, fleet_statement, messages, round_messages)
+    for method in vars(module).values()
+    if isinstance(method, Method) and Role.DEVICE in method.callers
+}
 _RETRANSMISSION_INTERVAL_S = 0.2
+_STALL_POLL_INTERVAL_S = 0.02
 _MAX_DATAGRAM_QUEUE_S = 1.0
+# The round trips of a first datagram call to a server, which fetches its key, and of a call on a new TLS connection.
+_FIRST_DATAGRAM_CALL_ROUND_TRIP_COUNT = 2
+_NEW_CONNECTION_ROUND_TRIP_COUNT = 3
+
+# Returns a device's round trip for what it sends at a monotonic time. An infinite one is a loss.
+DrawRoundTrip = Callable[[float], float]
+
+
+class MovableChannel(Channel, Protocol):
+    def change_address(self, address_number: int) -> None:
+        """Send from the process's address of this number, and receive nothing more on earlier ones."""
+
+
+OpenChannel = Callable[[str, SessionTicket, Callable[[bytes], None], Callable[[], None]], MovableChannel]
+
+
+def build_uniform_link(settings: NetworkSettings) -> DrawRoundTrip:
+    round_trip_s = settings.round_trip_ms / 1000
+    jitter_s = settings.jitter_ms / 1000
+    return lambda now_s: round_trip_s + jitter_s * random.random()
+
+
+def build_traced_link(trace: Trace, offset_s: float, table: FaultTable) -> DrawRoundTrip:
+    """The replay starts at time 0, and the link has the trace's median until then."""
+
+    def get_round_trip_s(now_s: float) -> float:
+        time_s = now_s - table.header.start_monotonic_s
+        return trace.get_round_trip_s(offset_s + time_s) if time_s >= 0 else trace.median_round_trip_s
+
+    return get_round_trip_s
 
 
 async def wait_until_linked(table: FaultTable, row: int, peer_row: int) -> None:
@@ -28,13 +69,17 @@ async def wait_until_linked(table: FaultTable, row: int, peer_row: int) -> None:
         await asyncio.sleep(_RETRANSMISSION_INTERVAL_S)
 
 
-class _SimulatedChannel(NamedTuple):
-    send_message: Callable[[bytes], None]
-    close: Callable[[], None]
+class _MovableDatagramChannel(DatagramChannel):
+    def change_address(self, address_number: int) -> None:
+        """A new source port is what an edge sees when a carrier's NAT gives the device another address."""
+        old_sockets = self._sockets
+        for old_socket in old_sockets:
+            self._connect_socket(*old_socket.getpeername()[:2])
+        self._keep_sockets(self._sockets[len(old_sockets) :])
 
 
 class SimulatedNetwork(Network):
-    """The network of the process in `row`. A device passes its `latency`, and a server None.
+    """The network of the process in `row`. Only a device has a `draw_round_trip_s`.
 
     A request waits for the whole round trip before it leaves, which costs one timer and looks the same to the client.
     """
@@ -44,33 +89,42 @@ class SimulatedNetwork(Network):
         table: FaultTable,
         row: int,
         server_rows: Mapping[str, int],
-        latency: NetworkSettings | None,
+        draw_round_trip_s: DrawRoundTrip | None,
         call_at: CallAt | None = None,
+        open_inner_channel: OpenChannel = _MovableDatagramChannel,
     ) -> None:
-        self._table = table
+        self.table = table
+        self.row = row
+        self.draw_round_trip_s = draw_round_trip_s or (lambda now_s: 0.0)
         self._call_at = call_at
-        self._row = row
+        self._open_inner_channel = open_inner_channel
         self._server_rows = server_rows
-        self._is_device = latency is not None
-        self._latency = latency or NetworkSettings()
+        self._is_device = draw_round_trip_s is not None
         self._idle_times_s: dict[tuple[int, bool], float] = {}
+        self._answered_at_s: dict[tuple[int, bool], float] = {}  # by server, and by whether datagrams carried the call
 
     async def exchange(
         self, endpoint: Endpoint, method_name: str, request: bytes, send: Callable[[], Awaitable[bytes]]
     ) -> bytes:
         server_row = self._server_rows[endpoint.name]
-        if delay_s := self._draw_delay_s() + self._queue_bytes(server_row, len(request), is_request=True):
+        uses_datagrams = (
+            self._is_device and method_name in DEVICE_METHODS and DEVICE_METHODS[method_name].uses_datagrams
+        )
+        for _ in range(self._count_round_trips(server_row, uses_datagrams=uses_datagrams)):
+            await self._wait_for_round_trip(server_row)
+        if delay_s := self.queue_bytes(server_row, len(request), is_request=True):
             await asyncio.sleep(delay_s)
-        while self._is_request_dropped(server_row):  # noqa: ASYNC110 (a shared table)
+        while self._is_request_held(server_row, uses_datagrams=uses_datagrams):  # noqa: ASYNC110 (a shared table)
             await asyncio.sleep(_RETRANSMISSION_INTERVAL_S)
         try:
             response = await send()
         except DpsplitError:
             await self._wait_for_reply(server_row)
             raise
-        if delay_s := self._queue_bytes(server_row, len(response), is_request=False):
+        if delay_s := self.queue_bytes(server_row, len(response), is_request=False):
             await asyncio.sleep(delay_s)
         await self._wait_for_reply(server_row)
+        self._answered_at_s[server_row, uses_datagrams] = time.monotonic()
         return response
 
     def open_channel(
@@ -80,59 +134,143 @@ class SimulatedNetwork(Network):
         on_message: Callable[[bytes], None],
         on_broken: Callable[[], None],
     ) -> Channel:
-        table, server_row = self._table, self._server_rows[endpoint.name]
-        # These cells repeat `_has_fault` and `is_link_cut` for a device and an edge, so that one call reads them all.
-        rows = (self._row, server_row) * 4
-        columns = [table.get_partition_counts(Role.EDGE), table.get_partition_counts(Role.DEVICE)]
-        columns += [table.partition_counts] * 2 + [table.datagram_drop_counts] * 2
-        request_columns, reply_columns = columns + [table.request_drop_counts] * 2, columns + [table.drop_counts] * 2
-
-        def deliver_message(plaintext: bytes) -> None:
-            if not any(map(operator.getitem, reply_columns, rows)):
-                on_message(plaintext)
-
-        def transmit_message(plaintext: bytes) -> None:
-            if not any(map(operator.getitem, request_columns, rows)):
-                channel.send_message(plaintext)
-
-        def send_message(plaintext: bytes) -> None:
-            queue_s = self._queue_bytes(server_row, len(plaintext), is_request=True, max_delay_s=_MAX_DATAGRAM_QUEUE_S)
-            if not (delay_s := queue_s + self._draw_delay_s()):
-                transmit_message(plaintext)
-            elif queue_s <= _MAX_DATAGRAM_QUEUE_S:
-                call_at(time.monotonic() + delay_s, functools.partial(transmit_message, plaintext))
-
         call_at: CallAt = self._call_at or asyncio.get_running_loop().call_at
-        channel = super().open_channel(endpoint, ticket, deliver_message, on_broken)
-        return _SimulatedChannel(send_message, channel.close)
+        channel = _SimulatedChannel(self, self._server_rows[endpoint.name], call_at, on_message)
+        channel.inner_channel = self._open_inner_channel(endpoint.host, ticket, channel.deliver_message, on_broken)
+        return channel
 
-    def _draw_delay_s(self) -> float:
-        return (self._latency.round_trip_ms + self._latency.jitter_ms * random.random()) / 1000
-
-    def _queue_bytes(
+    def queue_bytes(
         self, server_row: int, size_bytes: int, *, is_request: bool, max_delay_s: float = math.inf
     ) -> float:
         """Return the time until `size_bytes` have passed the link to a server. Each direction has one queue.
 
-        Bytes that would take longer than `max_delay_s` do not enter the queue.
+        Bytes that would take longer than `max_delay_s` do not enter the queue, and take an infinite time.
         """
-        if not (byte_duration_s := self._table.byte_durations_s[self._row] + self._table.byte_durations_s[server_row]):
+        byte_duration_s = self.table.byte_durations_s[self.row] + self.table.byte_durations_s[server_row]
+        if not byte_duration_s:
             return 0
-        now_s, key = time.monotonic(), (server_row, is_request)
+        now_s = time.monotonic()
+        key = (server_row, is_request)
         delay_s = max(0, self._idle_times_s.get(key, 0) - now_s) + size_bytes * byte_duration_s
-        if delay_s <= max_delay_s:
-            self._idle_times_s[key] = now_s + delay_s
+        if delay_s > max_delay_s:
+            return math.inf
+        self._idle_times_s[key] = now_s + delay_s
         return delay_s
 
-    def _is_request_dropped(self, server_row: int) -> bool:
-        table = self._table
-        return self._has_fault(table.request_drop_counts, server_row) or table.is_link_cut(self._row, server_row)
-
-    def _has_fault(self, counts: "memoryview[float]", server_row: int) -> bool:
+    def sum_faults(self, column: "memoryview[float]", server_row: int) -> float:
         """A server's fault affects the calls to it, and a device's fault the calls that it makes."""
-        return server_row != self._row and bool(counts[server_row] or (self._is_device and counts[self._row]))
+        if server_row == self.row:
+            return 0
+        return column[server_row] + (column[self.row] if self._is_device else 0)
+
+    def is_datagram_lost(self, server_row: int, direction_counts: "memoryview[float]") -> bool:
+        return self.table.is_link_cut(self.row, server_row) or bool(
+            self.sum_faults(self.table.datagram_drop_counts, server_row)
+            or self.sum_faults(direction_counts, server_row)
+        )
+
+    def _count_round_trips(self, server_row: int, *, uses_datagrams: bool) -> int:
+        answered_at_s = self._answered_at_s.get((server_row, uses_datagrams), -math.inf)
+        if uses_datagrams:
+            return 1 if answered_at_s > -math.inf else _FIRST_DATAGRAM_CALL_ROUND_TRIP_COUNT
+        return 1 if time.monotonic() < answered_at_s + KEEPALIVE_TIMEOUT_S else _NEW_CONNECTION_ROUND_TRIP_COUNT
+
+    async def _wait_for_round_trip(self, server_row: int) -> None:
+        delay_s = self.draw_round_trip_s(time.monotonic())
+        while delay_s == math.inf:
+            await asyncio.sleep(_RETRANSMISSION_INTERVAL_S)
+            delay_s = self.draw_round_trip_s(time.monotonic())
+        delay_s += self.sum_faults(self.table.extra_delays_s, server_row)
+        if delay_s:
+            await asyncio.sleep(delay_s)
+
+    def _is_request_held(self, server_row: int, *, uses_datagrams: bool) -> bool:
+        columns = [self.table.request_drop_counts, self.table.stall_counts]
+        if uses_datagrams:
+            columns.append(self.table.datagram_drop_counts)
+        has_fault = any(self.sum_faults(column, server_row) for column in columns)
+        return has_fault or self.table.is_link_cut(self.row, server_row)
 
     async def _wait_for_reply(self, server_row: int) -> None:
-        if self._has_fault(self._table.drop_counts, server_row):
+        if self.sum_faults(self.table.drop_counts, server_row):
             await asyncio.Future()  # The caller's timeout cancels it.
-        await wait_until_linked(self._table, self._row, server_row)
+        await wait_until_linked(self.table, self.row, server_row)
+
+
+class _SimulatedChannel:
+    """Each datagram reads two cells of the fault table, and the others only while one of its ends has a link fault."""
+
+    __slots__ = (
+        "_address_number",
+        "_call_at",
+        "_draw_round_trip_s",
+        "_fault_counts",
+        "_network",
+        "_on_message",
+        "_row",
+        "_server_row",
+        "inner_channel",
+    )
+    inner_channel: MovableChannel
+
+    def __init__(
+        self, network: SimulatedNetwork, server_row: int, call_at: CallAt, on_message: Callable[[bytes], None]
+    ) -> None:
+        self._network = network
+        self._row = network.row
+        self._server_row = server_row
+        self._fault_counts = network.table.link_fault_counts
+        self._draw_round_trip_s = network.draw_round_trip_s
+        self._call_at = call_at
+        self._on_message = on_message
+        self._address_number = 0
+
+    def send_message(self, plaintext: bytes) -> None:
+        now_s = time.monotonic()
+        delay_s = self._draw_round_trip_s(now_s)
+        if self._fault_counts[self._row] or self._fault_counts[self._server_row]:
+            network = self._network
+            self._follow_address()
+            delay_s += network.sum_faults(network.table.extra_delays_s, self._server_row)
+            delay_s += network.queue_bytes(
+                self._server_row, len(plaintext), is_request=True, max_delay_s=_MAX_DATAGRAM_QUEUE_S
+            )
+        if not delay_s:
+            self._transmit_message(plaintext, self._address_number)
+        elif delay_s < math.inf:
+            self._call_at(now_s + delay_s, functools.partial(self._transmit_message, plaintext, self._address_number))
+
+    def deliver_message(self, plaintext: bytes) -> None:
+        if self._fault_counts[self._row] or self._fault_counts[self._server_row]:
+            network = self._network
+            if self._follow_address() or network.is_datagram_lost(self._server_row, network.table.drop_counts):
+                return
+        self._on_message(plaintext)
+
+    def close(self) -> None:
+        """What the device has sent is on its way, although the simulation still holds it."""
+        self._on_message = lambda plaintext: None
+        self._call_at(time.monotonic() + _MAX_DATAGRAM_QUEUE_S, self.inner_channel.close)
+
+    def _transmit_message(self, plaintext: bytes, address_number: int) -> None:
+        if self._fault_counts[self._row] or self._fault_counts[self._server_row]:
+            network = self._network
+            self._follow_address()
+            if address_number != self._address_number:  # its reply would go to the earlier address
+                return
+            if network.is_datagram_lost(self._server_row, network.table.request_drop_counts):
+                return
+            if network.sum_faults(network.table.stall_counts, self._server_row):
+                retry = functools.partial(self._transmit_message, plaintext, address_number)
+                self._call_at(time.monotonic() + _STALL_POLL_INTERVAL_S, retry)
+                return
+        self.inner_channel.send_message(plaintext)
+
+    def _follow_address(self) -> bool:
+        """Return whether the device's address has changed since the last call."""
+        address_number = int(self._network.table.address_numbers[self._row])
+        if address_number == self._address_number:
+            return False
+        self._address_number = address_number
+        self.inner_channel.change_address(address_number)
+        return True

@@ -78,7 +78,7 @@ class Placement:
 
     def describe_run(self, scenario: Scenario) -> bytes:
         """Return what all hosts must agree on."""
-        settings = scenario.model_dump_json(exclude={"model"})
+        settings = scenario.model_dump_json(exclude={"model": True, "network": {"trace"}})
         return repr((settings, self.addresses, sorted(self.hosts_by_role.items()), self.ports)).encode()
 
 

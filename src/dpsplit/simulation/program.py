@@ -34,13 +34,14 @@ from dpsplit.simulation.fleet import DevicePlan, Fleet
 from dpsplit.simulation.frame_bank import CameraKind, build_frame_bank
 from dpsplit.simulation.history import CAPTURE_LEAD_S, INELIGIBLE_REASONS
 from dpsplit.simulation.layout import Layout, assign_rows
-from dpsplit.simulation.network import SimulatedNetwork
+from dpsplit.simulation.network import DrawRoundTrip, SimulatedNetwork, build_traced_link, build_uniform_link
 from dpsplit.simulation.peer_relay import relay_peer_traffic
 from dpsplit.simulation.precomputed import PrecomputedDevice, observe_clip
 from dpsplit.simulation.recorder import Recorder
 from dpsplit.simulation.scenario import Action, Scenario
 from dpsplit.simulation.simulated_camera import LoadShedder, SimulatedCamera, get_scene_index
 from dpsplit.simulation.timer_wheel import MIN_RESOLUTION_S, TimerWheel
+from dpsplit.simulation.trace import load_saved_trace
 from dpsplit.simulation.trainer_pool import TRAINER_NAME_PREFIX, TrainerPool
 from dpsplit.transport.runtime import Runtime
 
@@ -73,13 +74,15 @@ class SimulationProgram:
         self._devices_by_process = {process.name: process.devices for process in fleet.processes}
         self._plans = fleet.devices
         self._table = FaultTable(self._layout.table_path)
+        self._trace = load_saved_trace(self._layout.history_directory)
+        self._uniform_link = build_uniform_link(self._scenario.network)
         self._rows = assign_rows(self._configuration, fleet)
         self._server_rows = {name: row for (role, name), row in self._rows.items() if role is not Role.DEVICE}
         for role in roles.SERVER_ROLES:
             roles.load_entry_point(role)
         host_frame_rate = int(local_device_count) * self._scenario.fleet.mean_fps
         self._shedder = LoadShedder(self._table, host_frame_rate, network := self._scenario.network)
-        has_delay = network.round_trip_ms + network.jitter_ms > 0
+        has_delay = network.round_trip_ms + network.jitter_ms > 0 or self._trace is not None
         self._has_sparse_frames = host_frame_rate <= _MAX_SPARSE_FRAME_RATE and not has_delay
         if int(local_device_count):
             cameras = [CameraKind(device.condition, device.is_moving, device.activity) for device in fleet.devices]
@@ -138,8 +141,9 @@ class SimulationProgram:
         return self._scenes[device_index].get_frame(get_scene_index(plan.phase_s + frame_index / plan.fps))
 
     def _build_runtime(
-        self, role: Role, name: str, row: int, notify: Callable[..., None], *, is_precomputed: bool = False
+        self, role: Role, name: str, row: int, notify: Callable[..., None], plan: DevicePlan | None = None
     ) -> tuple[Runtime, Recorder]:
+        is_precomputed = plan is not None and plan.is_precomputed
         recorder = Recorder(self._layout.history_directory, role, name, is_precomputed=is_precomputed)
         trigger_indexes, is_device = self._table.trigger_indexes, role is Role.DEVICE
 
@@ -156,11 +160,16 @@ class SimulationProgram:
                     notify(FAULT_TRIGGERED, fault_index=fault_index)
                     os.killpg(0, signal.SIGSTOP if fault.action is Action.PAUSE else signal.SIGKILL)
 
-        latency = self._scenario.network if is_device else None
+        link = None if plan is None else self._build_link(plan)
         call_at = self._timers.call_at if is_precomputed else None
-        network = recorder.wrap_network(SimulatedNetwork(self._table, row, self._server_rows, latency, call_at))
+        network = recorder.wrap_network(SimulatedNetwork(self._table, row, self._server_rows, link, call_at))
         get_wall_time_s = functools.partial(self._table.get_wall_time_s, row, self._scenario.duration_s)
         return Runtime(self._configuration, role, name, network, get_wall_time_s, on_event=on_event), recorder
+
+    def _build_link(self, plan: DevicePlan) -> DrawRoundTrip:
+        if self._trace is None or plan.trace_position is None:
+            return self._uniform_link
+        return build_traced_link(self._trace, plan.trace_position * self._trace.duration_s, self._table)
 
     async def _run_server(self, runtime: Runtime) -> None:
         coroutines, endpoint = [roles.run_server(runtime)], runtime.endpoint
@@ -172,9 +181,7 @@ class SimulationProgram:
     async def _run_device(
         self, plan: DevicePlan, row: int, online_barrier: asyncio.Barrier, notify: Callable[..., None]
     ) -> None:
-        runtime, recorder = self._build_runtime(
-            Role.DEVICE, plan.device_id, row, notify, is_precomputed=plan.is_precomputed
-        )
+        runtime, recorder = self._build_runtime(Role.DEVICE, plan.device_id, row, notify, plan)
         scene, fps = self._scenes[plan.index], plan.fps
 
         counts = {None: self._table.offloaded_counts} | {

@@ -1,4 +1,4 @@
-"""Seeded random fault schedules. Every action meets every role, in any overlap that a scenario allows."""
+"""Seeded random fault schedules. Each of their actions meets every role, in any overlap that a scenario allows."""
 
 import random
 from typing import Any
@@ -8,6 +8,10 @@ import pydantic
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation.scenario import LEADER, SIGNAL_ACTIONS, SIMULATED_ROLES, TRIGGER_EVENTS, Action, Scenario
 
+# A further action would change the schedule of every seed.
+RANDOM_ACTIONS = [
+    action for action in Action if action not in (Action.DELAY_LINK, Action.STALL_LINK, Action.CHANGE_ADDRESS)
+]
 _MEAN_INTERVAL_S = 3
 _DURATIONS_S = (0.2, 1, 2, 4, 8, 15)
 _CLOCK_OFFSETS_S = (-86_400, -60, -3, 3, 60, 86_400)
@@ -34,7 +38,7 @@ def add_random_faults(scenario: Scenario, seed: int) -> Scenario:
     table = scenario.model_dump(exclude_none=True)
     at_s = 0.0
     while (at_s := round(at_s + generator.expovariate(1 / _MEAN_INTERVAL_S), 2)) < scenario.duration_s:
-        action = generator.choice(list(Action))
+        action = generator.choice(RANDOM_ACTIONS)
         while True:
             candidate = table | {
                 "faults": [*table["faults"], _draw_fault(scenario, action, generator) | {"at_s": at_s}]

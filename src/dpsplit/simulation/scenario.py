@@ -9,12 +9,14 @@ from typing import Annotated, Any, Literal, Self
 from pydantic import BeforeValidator, Field, model_validator
 
 from dpsplit.aggregation.round_state import CLOSE_EVENTS
+from dpsplit.common.errors import InvalidInputError
 from dpsplit.configuration.privacy import MAX_FPS
 from dpsplit.configuration.settings import Keyword, RelativePath, Settings, fold_case, load_settings
 from dpsplit.launcher.roles import SERVER_ROLES
 from dpsplit.privacy import profiles
 from dpsplit.protocol.identity import Role
 from dpsplit.scenes.clips import Condition
+from dpsplit.simulation.trace import load_trace
 
 LEADER = "leader"
 SIMULATED_ROLES = (*SERVER_ROLES, Role.DEVICE)
@@ -67,12 +69,19 @@ class Action(enum.StrEnum):
     LIMIT_CPU = "limit_cpu"
     WIPE_DISK = "wipe_disk"
     ROLLBACK_DISK = "rollback_disk"
+    DELAY_LINK = "delay_link"
+    STALL_LINK = "stall_link"
+    CHANGE_ADDRESS = "change_address"
 
 
 DISK_ACTIONS = (Action.WIPE_DISK, Action.ROLLBACK_DISK)
 SIGNAL_ACTIONS = (Action.KILL, Action.PAUSE, *DISK_ACTIONS)
 STOPPING_ACTIONS = (Action.PAUSE, Action.LIMIT_CPU)
-_ROLES_BY_ACTION = {Action.PAUSE_WORKER: (Role.EDGE,), Action.DROP_DATAGRAMS: (Role.EDGE, Role.DEVICE)}
+_ROLES_BY_ACTION = {
+    Action.PAUSE_WORKER: (Role.EDGE,),
+    Action.DROP_DATAGRAMS: (Role.EDGE, Role.DEVICE),
+    Action.CHANGE_ADDRESS: (Role.DEVICE,),
+}
 
 
 class Fault(Settings):
@@ -85,6 +94,8 @@ class Fault(Settings):
     district: Integer | None = Field(default=None, ge=0)
     fraction: Number | None = Field(default=None, gt=0, le=1)
     duration_s: Number | None = Field(default=None, ge=0)
+    ramp_s: Number = Field(default=0, ge=0)  # after `duration_s`, the targets return evenly over this time
+    delay_ms: Number | None = Field(default=None, gt=0, le=10_000)
     offset_s: Number | None = None
     rate_kbit_s: Number | None = Field(default=None, ge=1)
     cpu_fraction: Number | None = Field(default=None, gt=0, lt=1)
@@ -99,6 +110,7 @@ class Fault(Settings):
             ("district", is_device, f"role = {self.role.value!r}"),
             ("fraction", is_device, f"role = {self.role.value!r}"),
             ("offset_s", self.action is Action.CLOCK_SKEW, f"action = {self.action.value!r}"),
+            ("delay_ms", self.action is Action.DELAY_LINK, f"action = {self.action.value!r}"),
             ("rate_kbit_s", self.action is Action.SLOW_LINK, f"action = {self.action.value!r}"),
             ("cpu_fraction", self.action is Action.LIMIT_CPU, f"action = {self.action.value!r}"),
         ):
@@ -109,6 +121,8 @@ class Fault(Settings):
                 raise ValueError(f"{key} = {value!r} does not apply to {cause}")
         if self.role not in (roles := _ROLES_BY_ACTION.get(self.action, SIMULATED_ROLES)):
             raise ValueError(f"action = {self.action.value!r} needs a role among {', '.join(roles)}")
+        if self.ramp_s and self.duration_s is None:
+            raise ValueError(f"ramp_s = {self.ramp_s:g} needs the key duration_s, after which the targets return")
         if self.peer_role is not None and self.action is not Action.PARTITION:
             raise ValueError(f"peer_role = {self.peer_role.value!r} does not apply to action = {self.action.value!r}")
         if self.on_event is not None:
@@ -124,7 +138,10 @@ class Fault(Settings):
 
     @property
     def end_s(self) -> float:
-        return math.inf if self.duration_s is None else self.at_s + self.duration_s
+        """The time at which the last target returns. A device that keeps its new address needs no return."""
+        if self.duration_s is None:
+            return self.at_s if self.action is Action.CHANGE_ADDRESS else math.inf
+        return self.at_s + self.duration_s + self.ramp_s
 
     @property
     def is_store_disk_fault(self) -> bool:
@@ -190,6 +207,7 @@ class ModelSettings(Settings):
 class NetworkSettings(Settings):
     round_trip_ms: Number = Field(default=0, ge=0, le=1000)
     jitter_ms: Number = Field(default=0, ge=0, le=1000)
+    trace: RelativePath | None = None  # moving cameras replay it in place of the two values above
 
 
 class Scenario(Settings):
@@ -252,4 +270,10 @@ class Scenario(Settings):
 
 
 def load_scenario(path: Path) -> Scenario:
-    return load_settings(path, Scenario)
+    scenario = load_settings(path, Scenario)
+    if scenario.network.trace is not None:
+        try:
+            load_trace(scenario.network.trace)
+        except InvalidInputError as error:
+            raise InvalidInputError(f"{path}: {error}") from error
+    return scenario

@@ -20,6 +20,7 @@ from dpsplit.simulation.checker.summary import Subject, Summary
 from dpsplit.simulation.history import DeviceRecord, FaultRecord, RunRecord, list_process_runs
 from dpsplit.simulation.history_events import EventLog, EventT
 from dpsplit.simulation.history_frames import RECORD_DTYPE, RecordKind, Records, read_records
+from dpsplit.simulation.trace import Trace
 
 
 @dataclass
@@ -122,6 +123,7 @@ class DeviceHistory(Subject):
     device: DeviceRecord
     run_record: RunRecord
     runs: list[ProcessRun]
+    trace: Trace | None = None
 
     @functools.cached_property
     def own_faults(self) -> list[FaultRecord]:
@@ -160,6 +162,13 @@ class DeviceHistory(Subject):
             is_during |= (run_times_s >= fault.start_s - margin_s) & (run_times_s <= get_end_s(fault) + margin_s)
         return is_during
 
+    def get_traced_round_trips_s(self, times_s: NDArray[np.float64]) -> NDArray[np.float64]:
+        """Return the trace's round trip at each monotonic time, or 0 if this device replays none."""
+        if self.trace is None or self.device.trace_position is None:
+            return np.zeros(len(times_s))
+        offset_s = self.device.trace_position * self.trace.duration_s - self.run_record.start_monotonic_s
+        return self.trace.get_round_trips_s(times_s + offset_s)
+
     def create_generator(self, purpose: str) -> np.random.Generator:
         """Return a generator that is independent of the noise, and the same whenever this history is checked."""
         digest = hashlib.sha256(f"{self.device.device_id}/{purpose}".encode()).digest()
@@ -167,11 +176,11 @@ class DeviceHistory(Subject):
 
 
 def load_device_history(
-    history_directory: Path, device: DeviceRecord, run_record: RunRecord, summary: Summary
+    history_directory: Path, device: DeviceRecord, run_record: RunRecord, summary: Summary, trace: Trace | None
 ) -> DeviceHistory:
     runs = []
     for index, path in enumerate(list_process_runs(history_directory / "device" / device.device_id)):
         frame_path = path.with_suffix(".frames")
         records = read_records(frame_path) if frame_path.exists() else np.zeros(0, RECORD_DTYPE)
         runs.append(ProcessRun(EventLog(path), records, label=f"{device.device_id} run {index}", summary=summary))
-    return DeviceHistory(device.device_id, summary, device, run_record, runs)
+    return DeviceHistory(device.device_id, summary, device, run_record, runs, trace)

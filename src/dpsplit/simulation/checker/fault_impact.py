@@ -11,6 +11,7 @@ from dpsplit.simulation.checker.summary import count_in_bins
 from dpsplit.simulation.history import FaultRecord
 
 RECOVERY_LIMIT_S = 10
+_MAX_TRACE_GAP_S = 2
 # A device must go on offloading under these, so they exempt it from nothing.
 _TRANSPARENT_ACTIONS = ("clock_skew", "fill_disk")
 _GRANTING_ROLES = ("accountant", "store")
@@ -19,7 +20,10 @@ _STEADY_AGE_S, _OUTAGE_LIMIT_S = 900, 600
 
 
 class EligibleFrames(NamedTuple):
-    """One element per eligible frame of a device, skipped ones included. Times count from time 0, and ascend."""
+    """One element per eligible frame of a device, skipped ones included, unless its trace rules the frame out.
+
+    Times count from time 0, and ascend.
+    """
 
     times_s: NDArray[np.float64]
     is_offloaded: NDArray[np.bool_]
@@ -77,6 +81,8 @@ def add_fault_impact(history: DeviceHistory, frames: EligibleFrames) -> None:
     # A killed or paused device has no frame during its fault, so the fault itself ends the wait.
     own_starts_s = [fault.start_s for fault in history.own_faults if fault.action not in _TRANSPARENT_ACTIONS]
     continues_wait[frames.times_s.searchsorted(own_starts_s)] = False
+    if history.device.trace_position is not None:  # so does a time in which the trace lets nothing through
+        continues_wait[1:-1] &= np.diff(frames.times_s) < _MAX_TRACE_GAP_S
     wait_starts_s = np.where(is_waiting & ~continues_wait[:-1], frames.times_s, -np.inf)
     waits_s = (frames.times_s - np.maximum.accumulate(wait_starts_s))[is_waiting] + 1 / history.fps
     summary.add_maximum("offloading_wait_s", float(waits_s.max(initial=0)))

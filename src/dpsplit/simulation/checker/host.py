@@ -34,6 +34,7 @@ from dpsplit.simulation.final_read import FinalState, load_final_state
 from dpsplit.simulation.history import RunRecord, list_process_runs, read_run_record
 from dpsplit.simulation.history_events import EventLog
 from dpsplit.simulation.recorded_events import RunStarted
+from dpsplit.simulation.trace import load_saved_trace
 
 SUMMARY_FILE_PATTERN = "summary-*.msgpack"
 # Starting a worker process costs about as much as checking this many frames.
@@ -93,8 +94,9 @@ def _check_devices(history_directory: Path, first_index: int, step: int) -> Summ
     run_record, state = read_run_record(history_directory), load_final_state(history_directory)
     registry, summary = versions.Registry(state), Summary()
     observations = load_feed_observations(history_directory)
+    trace = load_saved_trace(history_directory)
     for device in run_record.devices[first_index::step]:
-        history = load_device_history(history_directory, device, run_record, summary)
+        history = load_device_history(history_directory, device, run_record, summary, trace)
         for run in history.runs:
             traffic.check_device_traffic(run, history.fps)
         try:

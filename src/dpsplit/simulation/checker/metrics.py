@@ -24,6 +24,7 @@ from dpsplit.simulation.feed_observer import DeviceObservations
 from dpsplit.simulation.history import CAPTURE_LEAD_S, INELIGIBLE_REASONS, FaultRecord, RunRecord
 from dpsplit.simulation.recorded_events import CallAnswered, CallStarted, ReleaseSampled, ResultSampled
 from dpsplit.simulation.scenario import STOPPING_ACTIONS
+from dpsplit.simulation.trace import MAX_TIMELY_ROUND_TRIP_S
 
 LATENCY_BIN_MS = 0.25
 LATENCY_BIN_COUNT = 4000
@@ -115,9 +116,22 @@ def _add_frames(history: DeviceHistory, run: ProcessRun) -> EligibleFrames:
     grant_times_s = [call.answered_at_s for call in run.calls if call.method_name == RESERVE_BUDGET.name]
     lacks_grant = run.has_reason(results, Reason.BUDGET_UNAVAILABLE)
     lacks_grant |= captures["value"] < min(grant_times_s, default=math.inf)
-    sorted_indexes, skipped = eligible_times_s.argsort(), np.zeros(is_skip_eligible.sum(), bool)
-    columns = (np.append(column[is_eligible], skipped)[sorted_indexes] for column in (is_offloaded, lacks_grant))
-    return EligibleFrames(eligible_times_s[sorted_indexes], *columns)
+    skipped = np.zeros(is_skip_eligible.sum(), bool)
+    frames = EligibleFrames(
+        eligible_times_s, np.append(is_offloaded[is_eligible], skipped), np.append(lacks_grant[is_eligible], skipped)
+    )
+    # The goals count only the frames that a trace lets through in time. One without a release counts at its capture.
+    sent = join_records(run.transmissions, "sequence", results["sequence"])
+    sent_at_s = np.where(sent["kind"] > 0, sent["time_s"], captures["value"])
+    round_trips_s = history.get_traced_round_trips_s(np.append(sent_at_s[is_eligible], skip_times_s[is_skip_eligible]))
+    indexes = np.flatnonzero(round_trips_s < MAX_TIMELY_ROUND_TRIP_S)
+    indexes = indexes[eligible_times_s[indexes].argsort(kind="stable")]
+    frames = EligibleFrames(frames.times_s[indexes], frames.is_offloaded[indexes], frames.lacks_grant[indexes])
+    summary.add_total(f"reachable/{district}", count_in_bins(frames.times_s, second_count))
+    summary.add_total(f"reached/{district}", count_in_bins(frames.times_s[frames.is_offloaded], second_count))
+    if history.device.trace_position is not None:
+        summary.add_total("traced_frames", np.array([len(eligible_times_s), len(indexes), is_offloaded.sum()]))
+    return frames
 
 
 def _add_edge_latencies(run_record: RunRecord, run: ProcessRun) -> None:

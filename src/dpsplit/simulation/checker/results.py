@@ -16,6 +16,7 @@ from dpsplit.simulation.scenario import DISK_ACTIONS, STOPPING_ACTIONS, Action
 # A release counts as ignored if the same session answers one that was sent at least this much later.
 _REORDERING_MARGIN_S = 2.0
 _FAULT_MARGIN_S = 3.0
+_RECORDING_DELAY_S = 0.05  # from a request's record until the simulated link reads the trace, on a busy host
 
 
 def check_results(history: DeviceHistory) -> None:
@@ -87,5 +88,7 @@ def _count_ignored_releases(history: DeviceHistory, run: ProcessRun) -> None:
     link_faults = history.own_faults + [fault for fault in history.run_record.faults if fault.role == "edge"]
     is_due = first_sent["time_s"] + _REORDERING_MARGIN_S < last_answered_s[first_sent["channel"]]
     is_due &= ~history.is_during(first_sent["time_s"], link_faults, margin_s=_FAULT_MARGIN_S)
+    for offset_s in (0, _RECORDING_DELAY_S):
+        is_due &= history.get_traced_round_trips_s(first_sent["time_s"] + offset_s) < _REORDERING_MARGIN_S / 2
     summary.add_total("due_release_count", int(is_due.sum()))
     summary.add_total("ignored_release_count", int((is_due & ~is_answered).sum()))

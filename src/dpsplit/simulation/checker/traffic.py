@@ -4,14 +4,14 @@ import msgspec
 import numpy as np
 
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.protocol import budget_messages, edge_messages, fleet_statement, messages, round_messages
+from dpsplit.protocol import round_messages
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
-from dpsplit.protocol.method import Method
 from dpsplit.simulation.checker.device_history import Call, ProcessRun
 from dpsplit.simulation.checker.summary import Summary
 from dpsplit.simulation.history import RunRecord
 from dpsplit.simulation.history_events import EventLog
+from dpsplit.simulation.network import DEVICE_METHODS
 from dpsplit.simulation.recorded_events import CallsScanned, CanaryFound
 
 MAX_TRANSMISSION_COUNT = 3
@@ -22,13 +22,6 @@ MAX_DEVICE_PROCESS_BYTES = 512 * 2**20
 MAX_BYTES_PER_DEVICE = 8 * 2**20
 MAX_SERVER_PROCESS_BYTES = 8 * 2**30
 MAX_STORE_BYTES = 3 * 2**30
-
-_DEVICE_METHODS = {
-    method.name: method
-    for module in (budget_messages, edge_messages, fleet_statement, messages, round_messages)
-    for method in vars(module).values()
-    if isinstance(method, Method) and Role.DEVICE in method.callers
-}
 
 
 def check_canaries(events: EventLog, label: str, summary: Summary) -> None:
@@ -61,10 +54,10 @@ def check_device_traffic(run: ProcessRun, fps: float) -> None:
 
 def _is_declared(call: Call[bytes | None, bytes]) -> bool:
     """Return whether the request holds its declared fields and nothing else. `uploads.py` checks uploads."""
-    if call.method_name not in _DEVICE_METHODS or call.request is None:
+    if call.method_name not in DEVICE_METHODS or call.request is None:
         return call.method_name == round_messages.SEND_UPLOAD.name
     try:
-        request = decode_message(call.request, _DEVICE_METHODS[call.method_name].request_type)
+        request = decode_message(call.request, DEVICE_METHODS[call.method_name].request_type)
     except InvalidInputError:
         return False
     # Values are compared, because a float field may hold an integer. Encoding them again exposes a repeated key.

@@ -26,7 +26,11 @@ def compute_fraction(numerators: NDArray[np.int64], denominators: NDArray[np.int
 
 
 class Timeline:
-    """Eligible and offloaded frames, by district and by the second of their capture."""
+    """Eligible and offloaded frames, by district and by the second of their capture.
+
+    The goals count the `reachable` ones, which are all but those that a trace rules out, and those that `reached` an
+    edge in time.
+    """
 
     def __init__(self, checked_run: CheckedRun) -> None:
         self._totals, self._faults = checked_run.summary.totals, checked_run.run_record.faults
@@ -35,12 +39,14 @@ class Timeline:
         districts = range(checked_run.run_record.district_count)
         self.eligible = np.array([self.get_counts(f"eligible/{district}") for district in districts])
         self.offloaded = np.array([self.get_counts(f"offloaded/{district}") for district in districts])
+        self.reachable = np.array([self.get_counts(f"reachable/{district}") for district in districts])
+        self.reached = np.array([self.get_counts(f"reached/{district}") for district in districts])
         self.is_fault_free = np.ones(self._second_count, bool)
         for fault in self._faults:
             self.is_fault_free[self.get_seconds(fault, extra_s=RECOVERY_LIMIT_S)] = False
         # A share below D5's goal is raised to it, or a run that collapsed throughout would meet L1 and L3.
         self._baselines = [
-            max(self.compute_offloaded_fraction(district, self.is_fault_free) or 1, MIN_OFFLOADED_FRACTION)
+            max(self.compute_reached_fraction(district, self.is_fault_free) or 1, MIN_OFFLOADED_FRACTION)
             for district in districts
         ]
 
@@ -53,6 +59,9 @@ class Timeline:
 
     def compute_offloaded_fraction(self, districts: Any, seconds: Any) -> float | None:
         return compute_fraction(self.offloaded[districts][..., seconds], self.eligible[districts][..., seconds])
+
+    def compute_reached_fraction(self, district: int, seconds: Any) -> float | None:
+        return compute_fraction(self.reached[district][seconds], self.reachable[district][seconds])
 
     def describe_seconds(self) -> dict[str, list[int]]:
         counts = {
@@ -109,7 +118,7 @@ class Timeline:
         if fault.end_s is None:
             return None
         min_fractions = MIN_RATE_FRACTION * np.array(self._baselines)
-        is_recovered = (self.offloaded >= min_fractions[:, None] * self.eligible).all(axis=0)
+        is_recovered = (self.reached >= min_fractions[:, None] * self.reachable).all(axis=0)
         is_faulty = np.zeros(self._second_count, bool)
         for other in self._faults:
             is_faulty[self.get_seconds(other)] = True
@@ -157,10 +166,11 @@ def build_metrics(checked_run: CheckedRun, report: dict[str, Any]) -> dict[str, 
     def collect_values(list_name: str, key: str) -> list[float]:
         return [item[key] for item in report[list_name] if item.get(key) is not None]
 
-    if values := collect_values("districts", "fault_free_offloaded_fraction"):
+    if values := collect_values("districts", "d5_fraction"):
         description = f"{min(values):.2%} worst district"
-        if report["faults"]:
-            description += f" outside faults, {min(collect_values('districts', 'offloaded_fraction')):.2%} with them"
+        description += " outside faults" * bool(report["faults"]) + " where the trace allows" * bool(report["trace"])
+        if report["faults"] or report["trace"]:
+            description += f", {min(collect_values('districts', 'offloaded_fraction')):.2%} of all its frames"
         add_metric("D5", min(values), min(values) >= MIN_OFFLOADED_FRACTION, description)
     if (feed := report["feed"])["expected_count"]:
         value = feed["entered_count"] / feed["expected_count"]

@@ -36,6 +36,7 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
             "device_count": totals.get(f"device_count/{district}", 0),
             "offloaded_fraction": timeline.compute_offloaded_fraction(district, slice(None)),
             "fault_free_offloaded_fraction": timeline.compute_offloaded_fraction(district, timeline.is_fault_free),
+            "d5_fraction": timeline.compute_reached_fraction(district, timeline.is_fault_free),
             "offloaded_fraction_by_second": [
                 timeline.compute_offloaded_fraction(district, second) for second in range(run_record.second_count)
             ],
@@ -117,6 +118,7 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
             "unanswered_release_count": totals.get("ignored_release_count", 0),
             "udp_drop_count": totals["udp_drop_count"],
         },
+        "trace": _describe_trace(totals.get("traced_frames")),
         "by_second": timeline.describe_seconds(),
     }
     report |= build_time_table(checked_run, report["versions"])
@@ -124,6 +126,13 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
     checked_conditions = summary.evidence_counts.keys() - {"F1"} | report["metrics"].keys()
     report["conditions_checked"] = [condition for condition in CONDITION_TITLES if condition in checked_conditions]
     return report | run_record.extra
+
+
+def _describe_trace(counts: NDArray[np.int64] | None) -> dict[str, float] | None:
+    """Take the eligible, reachable and offloaded frames of the cameras that replay the trace."""
+    if counts is None or not counts[0]:
+        return None
+    return {"allowed_fraction": float(counts[1] / counts[0]), "offloaded_fraction": float(counts[2] / counts[0])}
 
 
 def _describe_device_kind(totals: dict[str, NDArray[np.int64]]) -> dict[str, float]:
