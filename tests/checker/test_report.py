@@ -421,7 +421,7 @@ def test_d5_excuses_only_the_frames_that_a_trace_rules_out(script, lost_until_s,
     run_record = read_run_record(script.directory)
     devices = [msgspec.structs.replace(device, trace_position=0.0) for device in run_record.devices]
     write_run_record(script.directory, msgspec.structs.replace(run_record, devices=devices))
-    save_trace(script.directory, Trace(np.array([[5.5, 0.05], [10.5, 0.11], [100, 0.05]])))
+    save_trace(script.directory, Trace(np.array([[5, 0.05], [10, 0.11], [100, 0.05]])))
     report = build_report(check_history(script.directory))
     assert report["metrics"]["D5"]["is_met"] == is_met
     assert report["trace"] == {"allowed_fraction": 0.75, "offloaded_fraction": 1 - (lost_until_s - 5) / 20}
