@@ -19,27 +19,27 @@ from PIL import Image
 from dpsplit.scenes.canary_pixels import CANARY_BITS
 
 # Bytes per pixel: 1, 3 or 4 interleaved channels of 1, 2, 4 or 8 bytes, and MessagePack lists of floats.
-_PIXEL_STRIDES = (1, 2, 3, 4, 5, 6, 8, 9, 12, 15, 16, 24, 27, 28, 32)
+PIXEL_STRIDES = (1, 2, 3, 4, 5, 6, 8, 9, 12, 15, 16, 24, 27, 28, 32)
 # The pattern is sought from every fourth pixel of its period, so any 47 pixels of a stripe have a match.
-_MATCH_LENGTH, _START_INDEXES = 44, range(0, 32, 4)
-_WINDOWS = [np.roll(CANARY_BITS, -start)[:_MATCH_LENGTH] for start in _START_INDEXES]
+MATCH_LENGTH, _START_INDEXES = 44, range(0, 32, 4)
+_WINDOWS = [np.roll(CANARY_BITS, -start)[:MATCH_LENGTH] for start in _START_INDEXES]
 _EQUALITY_PATTERNS = [(bits[1:] == bits[:-1]).tobytes() for bits in _WINDOWS]
 # Every pattern contains this one, so data without it needs no further search.
-_COMMON_PATTERN = _EQUALITY_PATTERNS[0][_START_INDEXES[-1] :]
+COMMON_PATTERN = _EQUALITY_PATTERNS[0][_START_INDEXES[-1] :]
 _MAX_SHORT_SIZE_BYTES, _SIZE_STEP_BYTES = 1024, 32
 _MAX_DECODED_SIZE_BYTES = 2**24
 _MAX_NESTING_DEPTH = 3
 
-_CONTAINER_SIGNATURES = {
+CONTAINER_SIGNATURES = {
     b"\x89P": "png",
     b"\xff\xd8": "jpeg",
     b"\x1f\x8b": "gzip",
     **{bytes((0x78, level)): "zlib" for level in (0x01, 0x5E, 0x9C, 0xDA)},
 }
-_SIGNATURE_POSITIONS = {signature[index]: index + 1 for signature in _CONTAINER_SIGNATURES for index in range(2)}
+_SIGNATURE_POSITIONS = {signature[index]: index + 1 for signature in CONTAINER_SIGNATURES for index in range(2)}
 _SIGNATURE_TABLE = bytes(_SIGNATURE_POSITIONS.get(value, 0) for value in range(256))
-_TEXT_TABLE = bytes(32 <= value < 127 or value in b"\t\r\n" for value in range(256))
-_MIN_TEXT_RUN = b"\1" * 80
+TEXT_TABLE = bytes(32 <= value < 127 or value in b"\t\r\n" for value in range(256))
+MIN_TEXT_RUN = b"\1" * 80
 _BASE64_PATTERN = re.compile(rb"[A-Za-z0-9+/_\r\n-]{80,}")
 _HEX_PATTERN = re.compile(rb"[0-9A-Fa-f]{128,}")
 _NUMBER_PATTERN = re.compile(rb"-?[0-9][0-9.e+-]*")
@@ -47,7 +47,7 @@ _NUMBER_PATTERN = re.compile(rb"-?[0-9][0-9.e+-]*")
 
 def find_canary(data: bytes, depth: int = 0) -> str | None:
     """Return the encoding in which `data` contains the canary pixels, such as "base64, png, ...", or None."""
-    if len(data) < _MATCH_LENGTH:
+    if len(data) < MATCH_LENGTH:
         return None
     if stride := _find_pixel_stride(data):
         return f"array with a {stride}-byte pixel stride"
@@ -64,14 +64,14 @@ def _find_pixel_stride(data: bytes) -> int | None:
         ordered = values.take(
             _build_stride_indexes(-(-len(values) // _SIZE_STEP_BYTES) * _SIZE_STEP_BYTES), mode="clip"
         )
-        if _COMMON_PATTERN not in (ordered[1:] == ordered[:-1]).tobytes():
+        if COMMON_PATTERN not in (ordered[1:] == ordered[:-1]).tobytes():
             return None
-    for stride in _PIXEL_STRIDES:
-        if len(values) <= stride * (_MATCH_LENGTH - 1):
+    for stride in PIXEL_STRIDES:
+        if len(values) <= stride * (MATCH_LENGTH - 1):
             break
         equal_bits = int.from_bytes(np.packbits(values[stride:] == values[:-stride], bitorder="little"), "little")
         has_pattern = functools.partial(_has_pattern, equal_bits, len(values), stride)
-        if has_pattern(_COMMON_PATTERN) and any(map(has_pattern, _EQUALITY_PATTERNS)):
+        if has_pattern(COMMON_PATTERN) and any(map(has_pattern, _EQUALITY_PATTERNS)):
             return stride
     return None
 
@@ -79,7 +79,7 @@ def _find_pixel_stride(data: bytes) -> int | None:
 @functools.cache
 def _build_stride_indexes(size_bytes: int) -> NDArray[np.intp]:
     """Return the concatenation of the index sequences `offset::stride`, for each stride at which the canary fits."""
-    strides = [stride for stride in _PIXEL_STRIDES if size_bytes > stride * (_MATCH_LENGTH - 1)]
+    strides = [stride for stride in PIXEL_STRIDES if size_bytes > stride * (MATCH_LENGTH - 1)]
     return np.concatenate([np.arange(offset, size_bytes, stride) for stride in strides for offset in range(stride)])
 
 
@@ -99,11 +99,11 @@ def _decode_contents(data: bytes) -> Iterator[tuple[str, bytes]]:
     markers = data.translate(_SIGNATURE_TABLE)
     offset = -1
     while (offset := markers.find(b"\1\2", offset + 1)) >= 0:
-        if container := _CONTAINER_SIGNATURES.get(data[offset : offset + 2]):
+        if container := CONTAINER_SIGNATURES.get(data[offset : offset + 2]):
             yield container, _decode_container(container, data, offset)
-    is_text = data.translate(_TEXT_TABLE)
+    is_text = data.translate(TEXT_TABLE)
     end = 0
-    while (start := is_text.find(_MIN_TEXT_RUN, end)) >= 0:
+    while (start := is_text.find(MIN_TEXT_RUN, end)) >= 0:
         end = is_text.find(0, start) % (len(data) + 1)
         yield from _decode_text(data[start:end])
 

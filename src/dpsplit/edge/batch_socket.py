@@ -14,12 +14,13 @@ from dpsplit.protocol.datagrams import MAX_DATAGRAM_BYTES, NONCE_PREFIX
 from dpsplit.transport.binding import bind_sockets
 
 MAX_BATCH_SIZE = 4096
-_MAX_CALL_SIZE = 1024  # UIO_MAXIOV
+MAX_CALL_SIZE = 1024  # UIO_MAXIOV
 _BUFFER_BYTES = 8 * 2**20
 _SO_SNDBUFFORCE, _SO_RCVBUFFORCE = 32, 33
 _IP_PKTINFO = 8
 _SO_TIMESTAMPNS = 35
 _ADDRESS_BYTES = 28  # sockaddr_in6
+_ADDRESS_WORD_COUNT = 4
 
 _VECTOR_DTYPE = np.dtype([("base", "u8"), ("length", "u8")])
 # Two control messages: the timestamp and, on a wildcard socket, the packet information.
@@ -64,7 +65,7 @@ def _get_row_addresses(array: NDArray[np.generic]) -> NDArray[np.int64]:
     return array.ctypes.data + array.strides[0] * np.arange(len(array))
 
 
-class _Messages:
+class MessageBuffers:
     """Rows of `NONCE_PREFIX` and a datagram, and the `mmsghdr` array that points at them."""
 
     def __init__(self) -> None:
@@ -75,11 +76,21 @@ class _Messages:
         entries = np.zeros(MAX_BATCH_SIZE, _MMSGHDR_DTYPE)
         self.headers, self.lengths = entries["header"], entries["length"]
         self.headers["vector"], self.headers["vector_count"] = _get_row_addresses(self.vectors), 1
+        self.addresses = np.zeros((MAX_BATCH_SIZE, _ADDRESS_WORD_COUNT), np.int64)  # each row's `sockaddr`
+        self.headers["name"] = _get_row_addresses(self.addresses)
         self.headers["name_length"] = _ADDRESS_BYTES
         self._address = entries.ctypes.data
 
-    def get_address(self, index: int) -> int:
-        return self._address + index * _MMSGHDR_DTYPE.itemsize
+    def receive_rows(self, descriptor: int, start: int, max_count: int) -> int:
+        """Fill at most `MAX_CALL_SIZE` rows from `start` without blocking, and return their number."""
+        address = self._address + start * _MMSGHDR_DTYPE.itemsize
+        return max(0, _libc.recvmmsg(descriptor, address, max_count, socket.MSG_DONTWAIT, None))
+
+    def send_rows(self, descriptor: int, start: int, end: int) -> None:
+        while start < end:
+            address = self._address + start * _MMSGHDR_DTYPE.itemsize
+            sent_count = _libc.sendmmsg(descriptor, address, min(end - start, MAX_CALL_SIZE), socket.MSG_DONTWAIT)
+            start += max(sent_count, 1)  # skips a datagram that has no route, or that the buffer cannot hold
 
 
 class BatchSocket:
@@ -91,11 +102,9 @@ class BatchSocket:
             datagram_socket.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
             _enlarge_buffers(datagram_socket)
         self._packet_info = _request_packet_info(self.sockets[0])
-        self._incoming, self._outgoing = _Messages(), _Messages()
+        self._incoming, self._outgoing = MessageBuffers(), MessageBuffers()
         self._descriptors = np.zeros(MAX_BATCH_SIZE, np.int32)
-        self._source_addresses = np.zeros((MAX_BATCH_SIZE, _ADDRESS_BYTES), np.uint8)
         self._controls = np.zeros(MAX_BATCH_SIZE, _CONTROL_DTYPE)
-        self._incoming.headers["name"] = _get_row_addresses(self._source_addresses)
         self._incoming.headers["control"] = _get_row_addresses(self._controls)
         self._incoming.headers["control_length"] = _CONTROL_DTYPE.itemsize
         self._outgoing.headers["control_length"] = self._packet_info.size_bytes if self._packet_info else 0
@@ -107,8 +116,8 @@ class BatchSocket:
         for position, datagram_socket in enumerate(self.sockets, start=1):
             descriptor, max_count = datagram_socket.fileno(), MAX_BATCH_SIZE * position // len(self.sockets)
             while count < max_count:
-                address, call_size = self._incoming.get_address(count), min(max_count - count, _MAX_CALL_SIZE)
-                call_count = max(0, _libc.recvmmsg(descriptor, address, call_size, socket.MSG_DONTWAIT, None))
+                call_size = min(max_count - count, MAX_CALL_SIZE)
+                call_count = self._incoming.receive_rows(descriptor, count, call_size)
                 self._descriptors[count : count + call_count] = descriptor
                 count += call_count
                 if call_count < call_size:
@@ -130,10 +139,8 @@ class BatchSocket:
             headers["control"][:count] = self._incoming.headers["control"][incoming_indexes] + _PACKET_INFO_OFFSET
         for descriptor, group in itertools.groupby(self._descriptors[incoming_indexes].tolist()):
             end = sent_count + len(list(group))
-            while sent_count < end:
-                address, call_size = self._outgoing.get_address(sent_count), min(end - sent_count, _MAX_CALL_SIZE)
-                call_count = _libc.sendmmsg(descriptor, address, call_size, socket.MSG_DONTWAIT)
-                sent_count += max(call_count, 1)  # skips a datagram that has no route, or that the buffer cannot hold
+            self._outgoing.send_rows(descriptor, sent_count, end)
+            sent_count = end
 
 
 def _request_packet_info(datagram_socket: socket.socket) -> _PacketInfo | None:

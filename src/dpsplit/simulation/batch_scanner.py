@@ -1,0 +1,94 @@
+"""Scans a process's datagrams for the canary pixels in batches.
+
+Compiled code looks for everything from which `find_canary` starts: the common part of its patterns, a container's
+signature and a run of text. `find_canary` decides on the few datagrams that have any of them.
+"""
+
+import asyncio
+from collections.abc import Callable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from dpsplit.audit import canary
+from dpsplit.common.compilation import build_cached_compiler
+
+ScanMessage = Callable[[bytes], None]
+
+_STRIDES = canary.PIXEL_STRIDES
+_MATCH_LENGTH = canary.MATCH_LENGTH
+_PATTERN_MASK = 2 ** len(canary.COMMON_PATTERN) - 1
+_PATTERN_BITS = int("".join(map(str, canary.COMMON_PATTERN)), 2)
+_MIN_TEXT_LENGTH = len(canary.MIN_TEXT_RUN)
+_IS_TEXT = np.frombuffer(canary.TEXT_TABLE, np.uint8)
+_SIGNATURES = tuple(int.from_bytes(signature) for signature in canary.CONTAINER_SIGNATURES)
+_STARTS_SIGNATURE = np.isin(np.arange(256), [signature >> 8 for signature in _SIGNATURES])
+
+_compile = build_cached_compiler(["audit/canary.py", "scenes/canary_pixels.py"])
+
+
+@_compile
+def _is_suspect(message: NDArray[np.uint8]) -> bool:
+    size = len(message)
+    if size < _MATCH_LENGTH:
+        return False
+    text_length = 0
+    for position in range(size):
+        value = message[position]
+        text_length = (text_length + 1) * _IS_TEXT[value]
+        if text_length >= _MIN_TEXT_LENGTH:
+            return True
+        if _STARTS_SIGNATURE[value] and position + 1 < size and 256 * value + message[position + 1] in _SIGNATURES:
+            return True
+    for stride in _STRIDES:
+        if size <= stride * (_MATCH_LENGTH - 1):
+            break
+        for first_position in range(stride):
+            equal_bits = 0
+            previous_value = message[first_position]
+            for position in range(first_position + stride, size, stride):
+                value = message[np.uint64(position)]  # an unsigned index needs no check for a negative one
+                equal_bits = 2 * equal_bits + (value == previous_value)
+                previous_value = value
+                if equal_bits & _PATTERN_MASK == _PATTERN_BITS:
+                    return True
+    return False
+
+
+@_compile
+def _find_suspects(content: NDArray[np.uint8], sizes: NDArray[np.int64]) -> list[int]:
+    positions = []
+    start = 0
+    for position, size in enumerate(sizes):
+        if _is_suspect(content[start : start + size]):
+            positions.append(position)
+        start += size
+    return positions
+
+
+def find_suspects(messages: list[bytes]) -> list[int]:
+    """Return positions in `messages`, among which are all those in which `find_canary` finds the pixels."""
+    sizes = np.fromiter(map(len, messages), np.int64, len(messages))
+    return _find_suspects(np.frombuffer(b"".join(messages), np.uint8), sizes)
+
+
+class BatchScanner:
+    """A message is scanned before the event loop next waits, and so before a simulated delay lets it leave."""
+
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._messages: list[bytes] = []
+        self._scan_functions: list[ScanMessage] = []
+
+    def add_message(self, message: bytes, scan_message: ScanMessage) -> None:
+        """`scan_message` gets the message if it is suspect."""
+        if not self._messages:
+            self._loop.call_soon(self._scan_messages)
+        self._messages.append(message)
+        self._scan_functions.append(scan_message)
+
+    def _scan_messages(self) -> None:
+        for position in find_suspects(self._messages):
+            self._scan_functions[position](self._messages[position])
+        self._messages.clear()
+        self._scan_functions.clear()

@@ -1,0 +1,32 @@
+import base64
+import zlib
+
+import numpy as np
+import pytest
+
+from dpsplit.audit.canary import PIXEL_STRIDES, find_canary
+from dpsplit.privacy.layout import get_layout
+from dpsplit.privacy.release import create_release
+from dpsplit.scenes.canary_pixels import CANARY_VALUES
+from dpsplit.simulation.batch_scanner import find_suspects
+
+
+@pytest.mark.parametrize("stride", PIXEL_STRIDES)
+def test_every_message_with_the_canary_is_a_suspect(stride):
+    generator = np.random.default_rng(stride)
+    messages = []
+    for start in range(32):
+        values = np.frombuffer(generator.bytes(47 * stride), np.uint8).copy()
+        values[start % stride :: stride] = np.roll(CANARY_VALUES, -start)[:47]
+        content = values.tobytes()
+        encodings = (content, zlib.compress(content), base64.b64encode(content * 2), content.hex().encode() * 2)
+        messages += [generator.bytes(start) + encoded for encoded in encodings]
+    found_positions = {position for position, message in enumerate(messages) if find_canary(message)}
+    assert len(found_positions) > 96
+    assert found_positions <= set(find_suspects(messages))
+
+
+def test_few_releases_are_suspects():
+    layout = get_layout((-0.7, -0.5, 0.2))
+    payloads = [create_release(None, cost=32_000, layout=layout).payload for _ in range(1000)]
+    assert len(find_suspects(payloads)) < 100
