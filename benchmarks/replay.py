@@ -1,6 +1,5 @@
 """Caches the detector's observations of real and procedural cameras, and scores the head on them without any pixels."""
 
-import functools
 import pickle
 from collections.abc import Iterable
 from pathlib import Path
@@ -8,10 +7,12 @@ from typing import NamedTuple
 
 from dpsplit.common.parallel import map_in_processes
 from dpsplit.detector.camera_detector import CameraDetector
-from dpsplit.detector.frames import INPUT_SCALE, Letterbox
+from dpsplit.detector.frames import Letterbox
 from dpsplit.detector.graphs import load_graphs
+from dpsplit.detector.images import PlanarImage, get_yuv_color_space
 from dpsplit.detector.model import Model
 from dpsplit.detector.overlap import compute_iou
+from dpsplit.detector.sampling import CameraImage, FittedImage, fit_image
 from dpsplit.detector.stillness import StillnessMonitor
 from dpsplit.detector.view import CameraView
 from dpsplit.evaluation.footage import build_footage_view
@@ -22,6 +23,7 @@ from dpsplit.scenes.street.scene import StreetScene
 from dpsplit.tracking.counting import TrackCounter
 from dpsplit.tracking.records import TrackedFrames
 
+import av
 import numba
 import numpy as np
 
@@ -51,27 +53,42 @@ class Recording(NamedTuple):
     min_height: float = 0
 
 
+class RealFootage(NamedTuple):
+    """The frames in the order in which they are played, and a recording without observations."""
+
+    images: list[FittedImage]
+    recording: Recording
+
+
 def _join_labels(labels: dict[int, tuple[np.ndarray, np.ndarray]]) -> np.ndarray:
     rows = [(index, *row, flag) for index, parts in labels.items() for flag in (0, 1) for row in parts[flag].tolist()]
     return np.array(rows, np.float32).reshape(-1, 7)
 
 
-def _observe_frames(model: Model, view: CameraView, frames: Iterable[tuple[float, np.ndarray]]) -> list[Observation]:
+def _observe_frames(
+    model: Model, view: CameraView, frames: Iterable[tuple[float, CameraImage]], stride: int = 1
+) -> list[Observation]:
     camera = CameraDetector(load_graphs(), model, view)
-    return [camera.observe_frame(pixels, timestamp_s=time_s) for time_s, pixels in frames]
+    return [
+        (camera.shift_observation if index % stride else camera.observe_frame)(image, timestamp_s=time_s)
+        for index, (time_s, image) in enumerate(frames)
+    ]
 
 
-def _record_real_camera(model: Model, data_directory: Path, name: str) -> Recording:
-    camera, frames = CAMERAS[name], []
+def _convert_frame(frame: av.VideoFrame) -> PlanarImage:
+    if frame.format.name not in ("yuv420p", "yuvj420p"):
+        return PlanarImage.from_rgb(frame.to_ndarray(format="rgb24"))
+    planes = tuple(np.frombuffer(each, np.uint8).reshape(each.height, -1)[:, : each.width] for each in frame.planes)
+    return PlanarImage(planes, get_yuv_color_space(frame.colorspace, frame.color_range == 2))
+
+
+def load_real_footage(data_directory: Path, name: str) -> RealFootage:
+    camera, images = CAMERAS[name], []
     for frame in real_cameras.read_frames(data_directory / camera.file_name, camera.frame_step):
         letterbox = Letterbox(frame.width, frame.height)
-        frames.append(letterbox.resize_image(frame.to_ndarray(format="rgb24"), INPUT_SCALE))
+        images.append(fit_image(_convert_frame(frame), letterbox))
     fps = real_cameras.read_frame_rate(data_directory / camera.file_name) / camera.frame_step
-    view, (indexes, first_index) = (
-        build_footage_view(0, letterbox, fps),
-        real_cameras.list_frame_indexes(name, len(frames), fps),
-    )
-    observations = _observe_frames(model, view, ((number / fps, frames[index]) for number, index in enumerate(indexes)))
+    indexes, first_index = real_cameras.list_frame_indexes(name, len(images), fps)
     source_labels = real_cameras.load_labels(data_directory, name)
     labels = {
         number: [
@@ -82,9 +99,18 @@ def _record_real_camera(model: Model, data_directory: Path, name: str) -> Record
     }
     crossings = real_cameras.load_crossings(data_directory, name, indexes[first_index])
     scored_indexes, min_height = np.array(list(labels), int), camera.min_height * letterbox.content_size[1]
-    return Recording(
-        view, observations, first_index, scored_indexes, _join_labels(labels), camera.layout, crossings, min_height
+    view = build_footage_view(0, letterbox, fps)
+    recording = Recording(
+        view, [], first_index, scored_indexes, _join_labels(labels), camera.layout, crossings, min_height
     )
+    return RealFootage([images[index] for index in indexes], recording)
+
+
+def record_footage(model: Model, footage: RealFootage, *, stride: int = 1, secret_index: int = 0) -> Recording:
+    """Run the network on one frame in `stride`."""
+    view = build_footage_view(secret_index, footage.recording.view.letterbox, footage.recording.view.fps)
+    frames = ((index / view.fps, image) for index, image in enumerate(footage.images))
+    return footage.recording._replace(view=view, observations=_observe_frames(model, view, frames, stride))
 
 
 def _link_labels(frames: list[tuple[np.ndarray, np.ndarray]]) -> list[np.ndarray]:
@@ -152,8 +178,11 @@ def load_recordings(model: Model, names: list[str], data_directory: Path) -> dic
     directory.mkdir(parents=True, exist_ok=True)
 
     def write_recording(name: str) -> None:
-        record = functools.partial(_record_real_camera, model, data_directory) if name in CAMERAS else None
-        (directory / name).write_bytes(pickle.dumps(record(name) if record else _record_procedural_camera(model, name)))
+        if name in CAMERAS:
+            recording = record_footage(model, load_real_footage(data_directory, name))
+        else:
+            recording = _record_procedural_camera(model, name)
+        (directory / name).write_bytes(pickle.dumps(recording))
 
     list(map_in_processes(write_recording, [name for name in names if not (directory / name).exists()]))
     return {name: pickle.loads((directory / name).read_bytes()) for name in names}

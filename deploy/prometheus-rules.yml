@@ -6,7 +6,7 @@ groups:
         expr: dpsplit_camera_alert{kind=~"covered|moved"} == 1
         annotations: {summary: "Camera {{ $labels.device }} may be {{ $labels.kind }}"}
       - alert: CameraCountsUnreliable
-        expr: dpsplit_camera_alert{kind=~"crowded|low_level|low_frame_rate|weak_tracks"} == 1
+        expr: dpsplit_camera_alert{kind=~"crowded|low_level|low_frame_rate|weak_tracks|slow_board"} == 1
         for: 15m
         annotations: {summary: "The counts of camera {{ $labels.device }} are flagged as {{ $labels.kind }}"}
       - alert: CamerasWithoutFeed

@@ -8,7 +8,6 @@ from hypothesis.extra.numpy import arrays
 
 from dpsplit.detector.boxes import NO_TRACK, compute_local_boxes, fuse_reply
 from dpsplit.detector.camera_detector import CameraDetector
-from dpsplit.detector.extrapolation import extrapolate_candidates
 from dpsplit.detector.frames import INPUT_SCALE, INPUT_SHAPE, PADDING_VALUE, Letterbox
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
@@ -28,15 +27,19 @@ def build_warp(secret, **view_fields):
     return SecretWarp(CameraView(fps=15, warp_secret=secret, **view_fields))
 
 
-def detect_last_frame(frames, **view_fields):
-    detector = CameraDetector(load_graphs(), load_packaged_model(), CameraView(fps=15, warp_secret=b"a", **view_fields))
-    return [detector.observe_frame(frame, timestamp_s=index / 15) for index, frame in enumerate(frames)][-1]
+def build_detector(**view_fields):
+    return CameraDetector(load_graphs(), load_packaged_model(), CameraView(fps=15, warp_secret=b"a", **view_fields))
 
 
-def test_masked_pixels_reach_no_layer():
+def detect_last_frame(frames, stride=1, **view_fields):
+    return observe_at_stride(build_detector(**view_fields), stride, frames)[-1]
+
+
+@pytest.mark.parametrize("stride", [1, 4])
+def test_masked_pixels_reach_no_layer(stride):
     other_frames, masks = FRAMES.copy(), ((100, 0, 256, 192),)
     other_frames[:, :, 100:] = ~FRAMES[:, :, 100:]
-    masked, other_masked = (detect_last_frame(frames, masks=masks) for frames in (FRAMES, other_frames))
+    masked, other_masked = (detect_last_frame(frames, stride, masks=masks) for frames in (FRAMES, other_frames))
     assert masked.candidates.tolist() == other_masked.candidates.tolist()
     assert detect_last_frame(FRAMES).candidates.tolist() != detect_last_frame(other_frames).candidates.tolist()
 
@@ -92,17 +95,30 @@ def test_omitted_padding_moves_no_box(height):
     assert compute_iou(expected[expected[:, 4] > 0.5, None], boxes).max(1).min() > 0.75
 
 
-def test_extrapolation_continues_a_motion_and_leaves_a_new_box():
-    latest = LOCAL_BOXES[:2] + np.float32([4, 0, 4, 0, 0, 0])
-    expected = latest + np.array([[2, 0, 2, 0, 0, 0], [0] * 6])
-    np.testing.assert_allclose(extrapolate_candidates(LOCAL_BOXES[:1], latest, 0.5), expected, atol=1e-3)
-    assert extrapolate_candidates(latest[:0], latest[:0], 1).shape == (0, 6)
+def observe_at_stride(detector, stride, frames=FRAMES):
+    return [
+        (detector.shift_observation if index % stride else detector.observe_frame)(frame, timestamp_s=index / 15)
+        for index, frame in enumerate(frames)
+    ]
 
 
-def test_extrapolation_uses_no_output_of_a_replaced_model():
-    detector = CameraDetector(load_graphs(), load_packaged_model(), CameraView(fps=15, warp_secret=None))
-    for index in range(2):
-        detector.observe_frame(FRAMES[index], timestamp_s=index)
-    assert detector.extrapolate_observation(2) and not detector.extrapolate_observation(60)
+@pytest.mark.parametrize(("stride", "is_slow"), [(1, False), (2, True), (8, True)])
+def test_board_is_slow_while_it_skips_frames(stride, is_slow):
+    detector = build_detector()
+    assert {observation.is_slow for observation in observe_at_stride(detector, stride)[16:]} == {is_slow}
+    assert not observe_at_stride(detector, 1)[-1].is_slow
+
+
+def test_single_skipped_frame_is_no_slow_board():
+    detector = build_detector()
+    detector.observe_frame(FRAMES[0], timestamp_s=0)
+    assert not detector.shift_observation(FRAMES[1], timestamp_s=1 / 15).is_slow
+
+
+def test_shifting_uses_no_output_of_a_replaced_model(monkeypatch):
+    detector = build_detector()
+    assert len(detector.shift_observation(FRAMES[0], timestamp_s=0).candidates) > 1
+    monkeypatch.setattr(detector.network, "compute_candidates", lambda *_: LOCAL_BOXES[:1])
+    assert len(detector.shift_observation(FRAMES[1], timestamp_s=1).candidates) > 1
     detector.load_model(detector.model)
-    assert detector.extrapolate_observation(2) is None
+    assert len(detector.shift_observation(FRAMES[2], timestamp_s=2).candidates) == 1

@@ -3,15 +3,19 @@
 DPSPLIT_TEST_SEED selects other draws. A test must hold for any of them, with a margin of several standard deviations.
 """
 
+import contextlib
 import os
 import random
 import types
 from unittest import mock
 
-from dpsplit.privacy import randomness
+from dpsplit.privacy import randomness, release
 
 
+@contextlib.contextmanager
 def seed_noise(stream_name):
     """Return a context manager in which equal sequences of sampler calls give equal noise."""
     generator = random.Random(f"{os.environ.get('DPSPLIT_TEST_SEED', 0)}/{stream_name}")
-    return mock.patch.object(randomness, "os", types.SimpleNamespace(**vars(os) | {"urandom": generator.randbytes}))
+    seeded_os = types.SimpleNamespace(**vars(os) | {"urandom": generator.randbytes})
+    with mock.patch.object(randomness, "os", seeded_os), mock.patch.object(release, "os", seeded_os):
+        yield

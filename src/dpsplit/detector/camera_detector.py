@@ -9,17 +9,23 @@ from dpsplit.detector.frames import Boxes, Pixels
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.network import Network
+from dpsplit.detector.sampling import CameraImage, fit_image
+from dpsplit.detector.shifting import CandidateShifter
 from dpsplit.detector.stillness import StillnessMonitor
-from dpsplit.detector.view import CameraView, expand_frame
+from dpsplit.detector.view import CameraView
 from dpsplit.detector.view_state import ViewMonitor
 from dpsplit.detector.warp import SecretWarp
 from dpsplit.privacy.emission import EmittedObjects, Observation, draw_objects
 
 _MAX_EXTRAPOLATION_FACTOR = 4  # relative to the interval between the two observations
+# A board is slow while the network has skipped more than this share of the recent frames.
+_SLOW_SKIPPED_SHARE = 0.25
+# The weight of the latest frame in that share.
+_SKIPPED_SHARE_WEIGHT = 1 / 16
 
 
 class CameraDetector:
-    """Only one thread at a time may call its methods, apart from `prepare_model`."""
+    """Only one thread at a time may call its methods, apart from `prepare_model`. It keeps no image."""
 
     def __init__(self, graphs: Graphs, model: Model, view: CameraView) -> None:
         self.view = view
@@ -28,6 +34,8 @@ class CameraDetector:
         self._monitor = ViewMonitor(view)
         self._stillness = StillnessMonitor()
         self._history: collections.deque[tuple[float, Observation]] = collections.deque(maxlen=2)
+        self._shifter: CandidateShifter | None = None
+        self._skipped_share = 0.0
 
     @property
     def model(self) -> Model:
@@ -41,19 +49,49 @@ class CameraDetector:
         """Use `model` from now on, or raise InvalidInputError and change nothing."""
         self.network.load_model(model)
         self._history.clear()
+        self._shifter = None
 
-    def build_input(self, pixels: Pixels) -> Pixels:
-        """Return the network's input for a frame from `Letterbox.resize_image`: masked, and secretly distorted."""
-        return self._warp.transform_frame(pixels)
+    def build_input(self, image: CameraImage) -> Pixels:
+        """Return the network's input: letterboxed, masked, and secretly distorted."""
+        return self._warp.transform_frame(image)
 
-    def observe_frame(self, pixels: Pixels, *, timestamp_s: float) -> Observation:
-        pixels, monitor = expand_frame(pixels), self._monitor
-        monitor.observe_frame(pixels, timestamp_s)  # the gain pattern would give a covered camera edges
-        candidates = self.network.compute_candidates(self.build_input(pixels), timestamp_s)
-        stillness = self._stillness.measure_candidates(candidates, timestamp_s)
-        observation = Observation(candidates, monitor.covered_probability, monitor.moved_probability, stillness)
+    def mask_frame(self, image: CameraImage) -> Pixels:
+        """Return a training frame: letterboxed and masked RGB of `INPUT_SHAPE`."""
+        return self._warp.mask_frame(image)
+
+    def observe_frame(self, image: CameraImage, *, timestamp_s: float) -> Observation:
+        """Run the network on `image`."""
+        image = fit_image(image, self.view.letterbox)
+        candidates = self.network.compute_candidates(self.build_input(image), timestamp_s)
+        self._shifter = CandidateShifter(candidates, self.network.background.latest_frame, timestamp_s)
+        self._latest_stillness = self._stillness.measure_candidates(candidates, timestamp_s)
+        observation = self._build_observation(image, candidates, timestamp_s, is_skipped=False)
         self._history.append((timestamp_s, observation))
         return observation
+
+    def shift_observation(self, image: CameraImage, *, timestamp_s: float) -> Observation:
+        """Move the latest detection to `image`, without the network. It runs only if this model has no earlier one."""
+        if self._shifter is None or timestamp_s < self._shifter.timestamp_s:
+            return self.observe_frame(image, timestamp_s=timestamp_s)
+        image = fit_image(image, self.view.letterbox)
+        background = self.network.background
+        background.skip_frame(self._warp.transform_frame(image, input_scale=1))
+        candidates = self._shifter.shift_candidates(background.latest_frame, timestamp_s)
+        return self._build_observation(image, candidates, timestamp_s, is_skipped=True)
+
+    def _build_observation(
+        self, image: CameraImage, candidates: Boxes, timestamp_s: float, *, is_skipped: bool
+    ) -> Observation:
+        monitor = self._monitor
+        monitor.observe_frame(image, timestamp_s)  # without the warp, whose gains would give a covered camera edges
+        self._skipped_share += _SKIPPED_SHARE_WEIGHT * (is_skipped - self._skipped_share)
+        return Observation(
+            candidates,
+            monitor.covered_probability,
+            monitor.moved_probability,
+            self._latest_stillness,
+            is_slow=self._skipped_share > _SLOW_SKIPPED_SHARE,
+        )
 
     def extrapolate_observation(self, timestamp_s: float) -> Observation | None:
         """Predict `observe_frame` from its last two results with the current model. Return None without them."""
@@ -64,6 +102,7 @@ class CameraDetector:
             return None
         factor = (timestamp_s - latest_s) / (latest_s - earlier_s)
         candidates = extrapolate_candidates(earlier.candidates, latest.candidates, factor)
+        self._skipped_share += _SKIPPED_SHARE_WEIGHT * (1 - self._skipped_share)
         return dataclasses.replace(latest, candidates=candidates)
 
     def draw_objects(self, observation: Observation) -> EmittedObjects:

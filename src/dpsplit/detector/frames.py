@@ -2,7 +2,6 @@
 
 import functools
 import io
-import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple, TypeAlias
@@ -81,10 +80,9 @@ class Letterbox:
 
     def resize_image(self, image: Pixels | Image.Image, input_scale: int = 1) -> Pixels:
         """Return the input frame of an RGB `image`. An input pixel reads only source pixels that overlap it."""
-        width, height, left, top = (size * input_scale for size in (*self.content_size, *self.offset))
-        planes = np.full((3, FRAME_HEIGHT * input_scale, FRAME_WIDTH * input_scale), PADDING_VALUE, np.uint8)
-        _resize_planes(get_planes(np.asarray(image)), planes[:, top : top + height, left : left + width])
-        return planes.transpose(1, 2, 0)
+        from dpsplit.detector import images, sampling  # Servers use this class too, and need no Numba.
+
+        return sampling.resize_image(images.PlanarImage.from_rgb(np.asarray(image)), self, input_scale)
 
     def map_boxes_to_input(self, boxes: Boxes) -> Boxes:
         """Convert [n, 4] rows (x0, y0, x1, y1) from source pixels to input pixels, clipped to the image."""
@@ -108,46 +106,6 @@ class Letterbox:
 def get_planes(pixels: Pixels) -> Pixels:
     """Return contiguous uint8[3, rows, columns]. A camera's frames are views of such planes, and are not copied."""
     return np.ascontiguousarray(pixels.transpose(2, 0, 1))
-
-
-def _resize_planes(planes: Pixels, output: Pixels) -> None:
-    """Set each pixel of `output` to the mean of the largest whole number of source rows and columns that it spans."""
-    (_, source_height, source_width), (_, height, width) = planes.shape, output.shape
-    row_count, column_count = max(1, source_height // height), max(1, source_width // width)
-    rows = _select_indexes(source_height, height * row_count)
-    if (sample_count := row_count * column_count) == 1:
-        _copy_columns(planes.take(rows, 1), output)
-        return
-    dtype = np.min_scalar_type(256 * sample_count)
-    row_sums = planes.take(rows[::row_count], 1).astype(dtype)
-    for start in range(1, row_count):
-        row_sums += planes.take(rows[start::row_count], 1)
-    _copy_columns(row_sums, columns := np.empty((3, height, width * column_count), dtype))
-    sums = columns[..., ::column_count] + sample_count // 2
-    for start in range(1, column_count):
-        sums += columns[..., start::column_count]
-    sums //= sample_count
-    output[:] = sums
-
-
-@functools.lru_cache(maxsize=16)
-def _select_indexes(source_size: int, size: int) -> NDArray[np.intp]:
-    """Return the source pixel that contains the centre of each of `size` pixels."""
-    return (2 * np.arange(size) + 1) * source_size // (2 * size)
-
-
-def _copy_columns(planes: NDArray[np.unsignedinteger], output: NDArray[np.unsignedinteger]) -> None:
-    """Copy to each column of `output` one column of the contiguous `planes` that overlaps it."""
-    source_width, width = planes.shape[2], output.shape[2]
-    run_count = math.gcd(source_width, width)
-    run_length = width // run_count
-    if run_length in (1, 2, 4) and source_width - width in (0, run_count):
-        # From 640 or 768 columns to 512, runs of adjacent columns move as words, which is 3 times as fast.
-        runs = planes.reshape(*planes.shape[:2], run_count, -1)[..., :run_length]
-        word_dtype = f"u{run_length * planes.itemsize}"
-        output.view(word_dtype)[:] = runs.view(word_dtype)[..., 0]
-    else:
-        output[:] = planes.take(_select_indexes(source_width, width), 2, mode="clip")
 
 
 def encode_png(image: Pixels) -> bytes:

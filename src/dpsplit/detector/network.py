@@ -28,7 +28,8 @@ class Network:
     def __init__(self, graphs: Graphs, model: Model, content_height: int = FRAME_HEIGHT) -> None:
         height = math.ceil(content_height / LEVEL_STRIDES[-1]) * LEVEL_STRIDES[-1]
         self._rows = (FRAME_HEIGHT - height) // 2, (FRAME_HEIGHT + height) // 2
-        self._graphs, self._background = graphs, BackgroundModel()
+        self._graphs = graphs
+        self.background = BackgroundModel()
         self.load_model(model)
 
     def prepare_model(self, model: Model) -> None:
@@ -47,7 +48,7 @@ class Network:
         """Add a frame to the motion state, and return the graphs' inputs for it."""
         if pixels.shape != INPUT_SHAPE or pixels.dtype != np.uint8:
             raise ValueError(f"a frame must be uint8 {INPUT_SHAPE}, got {pixels.dtype} {pixels.shape}")
-        motion = self._background.compute_features(pixels, timestamp_s)
+        motion = self.background.compute_features(pixels, timestamp_s)
         return {"image": stack_blocks(get_planes(pixels))[None], "motion": stack_blocks(motion)[None]}
 
     @flush_subnormals()

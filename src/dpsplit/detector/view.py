@@ -39,11 +39,12 @@ class CameraView:
             (0, 0, left, FRAME_HEIGHT),
             (right, 0, FRAME_WIDTH, FRAME_HEIGHT),
         )
-        return [
-            np.s_[y0 * INPUT_SCALE : y1 * INPUT_SCALE, x0 * INPUT_SCALE : x1 * INPUT_SCALE]
-            for x0, y0, x1, y1 in (*paddings, *self.masks)
-            if x0 < x1 and y0 < y1
-        ]
+        return _scale_rectangles(paddings) + self.mask_areas
+
+    @property
+    def mask_areas(self) -> list[tuple[slice, slice]]:
+        """The rows and columns, in input pixels, of each mask."""
+        return _scale_rectangles(self.masks)
 
     def find_visible_pixels(self) -> NDArray[np.bool_]:
         is_visible = np.ones(INPUT_SHAPE[:2], np.bool_)
@@ -57,6 +58,14 @@ class CameraView:
         for area in self.hidden_areas:
             pixels[area] = PADDING_VALUE
         return pixels
+
+
+def _scale_rectangles(rectangles: tuple[Rectangle, ...]) -> list[tuple[slice, slice]]:
+    return [
+        np.s_[top * INPUT_SCALE : bottom * INPUT_SCALE, left * INPUT_SCALE : right * INPUT_SCALE]
+        for left, top, right, bottom in rectangles
+        if left < right and top < bottom
+    ]
 
 
 def expand_frame(pixels: Pixels) -> Pixels:

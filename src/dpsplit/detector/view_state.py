@@ -9,7 +9,8 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.detector.frames import INPUT_SCALE, Pixels
+from dpsplit.detector.frames import INPUT_SCALE
+from dpsplit.detector.sampling import CameraImage, fit_image
 from dpsplit.detector.view import CameraView
 from dpsplit.privacy.emission import compute_ramp
 
@@ -53,8 +54,9 @@ class ViewMonitor:
 
     def __init__(self, view: CameraView) -> None:
         (left, top), (width, height) = view.letterbox.offset, view.letterbox.content_size
-        self._content = np.s_[tuple(map(_select_whole_blocks, (top, left), (height, width)))]
-        hidden_counts = _sum_blocks(~view.find_visible_pixels()[self._content])
+        self._letterbox = view.letterbox
+        self._content = (_select_whole_blocks(top, height), _select_whole_blocks(left, width))
+        hidden_counts = _count_by_block(~view.find_visible_pixels()[self._content])
         is_visible = np.sum(_list_neighbors(hidden_counts), 0) == 0
         self._tile_indexes = _choose_tiles(is_visible)
         # Cameras draw their date and name into the first and last rows of tiles, also when they are covered.
@@ -70,14 +72,14 @@ class ViewMonitor:
         self._still_s, self._trip_s = _TRIP_END_RANGE_S[1], 0.0
         self.covered_probability = self.moved_probability = 0.0
 
-    def observe_frame(self, pixels: Pixels, timestamp_s: float) -> None:
-        """Update both probabilities from a frame of `INPUT_SHAPE`. Only the timestamps decide which frames are read."""
+    def observe_frame(self, image: CameraImage, timestamp_s: float) -> None:
+        """Update both probabilities from `image`. Only the timestamps decide which frames are read."""
         elapsed_s = abs(timestamp_s - self._checked_at_s)
         if elapsed_s < _CHECK_INTERVAL_S or not len(self._reference):
             return
         self._checked_at_s, step_s = timestamp_s, min(elapsed_s, _MAX_STEP_S if self._age_s else _CHECK_INTERVAL_S)
         self._age_s += step_s
-        thumbnail = _sum_blocks(pixels[self._content][..., 1]) / np.float32(_BLOCK_SIZE**2)
+        thumbnail = fit_image(image, self._letterbox).compute_thumbnail(self._content, _BLOCK_SIZE)
         tiles = _measure_edges(thumbnail, self._tile_indexes)
         detail = float(_measure_detail(tiles[self._shows_cover]).mean())
         is_open = _step(detail / max(self._usual_detail, _MIN_USUAL_DETAIL), _DETAIL_RATIO_RANGE)
@@ -151,10 +153,9 @@ def _select_whole_blocks(start: int, size: int) -> slice:
     return slice(start * INPUT_SCALE, start * INPUT_SCALE + size * INPUT_SCALE // _BLOCK_SIZE * _BLOCK_SIZE)
 
 
-def _sum_blocks(plane: NDArray[np.uint8] | NDArray[np.bool_]) -> NDArray[np.float32]:
-    height, width = (size // _BLOCK_SIZE for size in plane.shape)
-    row_sums = plane.reshape(height, _BLOCK_SIZE, plane.shape[1]).sum(1, np.uint16).astype(np.float32)
-    return row_sums.reshape(height, width, _BLOCK_SIZE) @ np.ones(_BLOCK_SIZE, np.float32)
+def _count_by_block(flags: NDArray[np.bool_]) -> NDArray[np.float32]:
+    height, width = (size // _BLOCK_SIZE for size in flags.shape)
+    return flags.reshape(height, _BLOCK_SIZE, width, _BLOCK_SIZE).sum((1, 3), np.float32)
 
 
 def _list_neighbors(image: NDArray[np.float32]) -> list[NDArray[np.float32]]:

@@ -10,21 +10,13 @@ import hashlib
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.detector.frames import (
-    FRAME_HEIGHT,
-    FRAME_WIDTH,
-    INPUT_SCALE,
-    INPUT_SHAPE,
-    PADDING_VALUE,
-    Pixels,
-    get_planes,
-)
-from dpsplit.detector.view import CameraView, expand_frame
+from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, INPUT_SCALE, PADDING_VALUE, Pixels
+from dpsplit.detector.sampling import CameraImage, PixelMap, SampleGrid, build_pixel_map, fit_image, resize_image
+from dpsplit.detector.view import CameraView
 
 # Standard deviations, and the lengths of the fields' Gaussian smoothing. Distances are in box coordinates.
 SHIFT_DEVIATION, _SHIFT_LENGTH = 0.5, 4.0
 GAIN_DEVIATION, _GAIN_LENGTH = 0.04, 0.5
-_GAIN_BIT_COUNT = 7
 
 
 class SecretWarp:
@@ -32,35 +24,49 @@ class SecretWarp:
 
     def __init__(self, view: CameraView) -> None:
         self._view = view
-        if view.warp_secret is None:
-            return
-        is_visible, (height, width, _) = view.find_visible_pixels(), INPUT_SHAPE
-        top, row_count = view.letterbox.offset[1] * INPUT_SCALE, view.letterbox.content_size[1] * INPUT_SCALE
-        self._span = slice(top * width, (top + row_count) * width)  # the rows between the paddings
-        rows, columns = own_positions = np.indices((height, width))
-        for name, positions in (("rows", rows), ("columns", columns)):
-            field = derive_field(view.warp_secret, name, _SHIFT_LENGTH)
-            positions += np.rint(SHIFT_DEVIATION * INPUT_SCALE * field).astype(np.intp)
-        indexes = np.ravel_multi_index(tuple(own_positions), (height, width), "clip")
-        is_shifted = is_visible & is_visible.take(indexes)
-        self._indexes = np.where(is_shifted.ravel(), indexes.ravel(), np.arange(indexes.size))[self._span]
-        gains = 1 + GAIN_DEVIATION * derive_field(view.warp_secret, "gains", _GAIN_LENGTH)
-        self._gains = np.rint(gains * 2**_GAIN_BIT_COUNT).astype(np.uint16).ravel()[self._span]
+        self._pixel_maps: dict[tuple[SampleGrid, int], PixelMap] = {}
 
-    def transform_frame(self, pixels: Pixels) -> Pixels:
-        """Return the masked and distorted frame, of `INPUT_SHAPE`. The operations do not depend on its values."""
-        if self._view.warp_secret is None:
-            return self._view.mask_frame(pixels)
-        planes, products = np.empty((3, *INPUT_SHAPE[:2]), np.uint8), np.empty(len(self._gains), np.uint16)
-        for source, plane in zip(get_planes(expand_frame(pixels)), planes.reshape(3, -1)[:, self._span], strict=True):
-            products[:] = source.take(self._indexes, None, plane, "clip")
-            products *= self._gains
-            products += 1 << _GAIN_BIT_COUNT - 1
-            products >>= _GAIN_BIT_COUNT
-            plane[:] = products.clip(np.uint16(0), np.uint16(255), out=products)
-        for area in self._view.hidden_areas:
-            planes[:, *area] = PADDING_VALUE
-        return planes.transpose(1, 2, 0)
+    def transform_frame(self, image: CameraImage, input_scale: int = INPUT_SCALE) -> Pixels:
+        """Return the letterboxed, masked and distorted RGB frame. The operations do not depend on its values.
+
+        It has `input_scale` pixels per box coordinate. A smaller frame is a subset of the pixels of `INPUT_SHAPE`.
+        """
+        image = fit_image(image, self._view.letterbox)
+        key = (image.grid, input_scale)
+        if key not in self._pixel_maps:
+            self._pixel_maps[key] = self._build_pixel_map(*key)
+        return image.sample_pixels(self._pixel_maps[key])
+
+    def mask_frame(self, image: CameraImage) -> Pixels:
+        """Return the letterboxed and masked RGB frame of `INPUT_SHAPE`, without the distortion."""
+        image = fit_image(image, self._view.letterbox)
+        pixels = resize_image(image, self._view.letterbox)
+        for area in self._view.mask_areas:
+            pixels[image.grid.extend_mask(area)] = PADDING_VALUE
+        return pixels
+
+    def _build_pixel_map(self, grid: SampleGrid, input_scale: int) -> PixelMap:
+        is_visible = self._view.find_visible_pixels()
+        for area in self._view.mask_areas:
+            is_visible[grid.extend_mask(area)] = False
+        height, width = is_visible.shape
+        subset = np.s_[:: INPUT_SCALE // input_scale, :: INPUT_SCALE // input_scale]
+        rows, columns = (indexes[subset] for indexes in np.indices((height, width), np.int16))
+        gains = is_visible[subset].astype(np.float32)
+        secret = self._view.warp_secret
+        if secret is None:
+            return build_pixel_map(rows, columns, gains)
+        shifted_rows = (rows + _derive_shifts(secret, "rows")[subset]).clip(0, height - 1)
+        shifted_columns = (columns + _derive_shifts(secret, "columns")[subset]).clip(0, width - 1)
+        is_shifted = is_visible[shifted_rows, shifted_columns]
+        gains *= 1 + GAIN_DEVIATION * derive_field(secret, "gains", _GAIN_LENGTH)[subset]
+        return build_pixel_map(
+            np.where(is_shifted, shifted_rows, rows), np.where(is_shifted, shifted_columns, columns), gains
+        )
+
+
+def _derive_shifts(secret: bytes, name: str) -> NDArray[np.int16]:
+    return np.rint(SHIFT_DEVIATION * INPUT_SCALE * derive_field(secret, name, _SHIFT_LENGTH)).astype(np.int16)
 
 
 def derive_field(secret: bytes, name: str, length: float) -> NDArray[np.float32]:

@@ -19,6 +19,8 @@ from dpsplit.privacy.layout import (
     COVERED_STATUS,
     MIN_OBJECT_COUNTS,
     MOVED_STATUS,
+    SLOW_PHASE,
+    SLOW_STATUS,
     STATUS_INTERVAL,
     STILL_WEIGHT,
     ReleaseLayout,
@@ -56,6 +58,7 @@ class EmittedObjects(NamedTuple):
     status: int
     states: States
     class_indexes: NDArray[np.intp]
+    is_slow: bool = False
 
 
 @dataclass(frozen=True)
@@ -66,6 +69,7 @@ class Observation:
     covered_probability: float = 0.0
     moved_probability: float = 0.0
     stillness: NDArray[np.float32] | float = 0.0  # by candidate, from 0 for a moving object to 1 for a standing one
+    is_slow: bool = False  # the network has recently skipped many frames
 
     @functools.cached_property
     def emissions(self) -> Emissions:
@@ -103,11 +107,14 @@ def draw_objects(observation: Observation) -> EmittedObjects:
     status, indexes = _draw_status(observation, emissions.stillness[indexes]), indexes[:MAX_CELL_COUNT]
     radii, angles = draw_uniforms(2, len(indexes), 4)
     jitter = np.sqrt(-2 * np.log(radii)) * np.cos(2 * np.pi * angles) * emissions.jitter_deviations[indexes]
-    return EmittedObjects(status, emissions.states[indexes] + jitter, emissions.class_indexes[indexes])
+    states = emissions.states[indexes] + jitter
+    return EmittedObjects(status, states, emissions.class_indexes[indexes], observation.is_slow)
 
 
 def encode_objects(objects: EmittedObjects, *, layout: ReleaseLayout, sequence: int) -> CleanCells:
     cells = [] if sequence % STATUS_INTERVAL else [layout.grid.cell_count + objects.status]
+    if objects.is_slow and sequence % STATUS_INTERVAL == SLOW_PHASE:
+        cells.append(layout.grid.cell_count + SLOW_STATUS)
     if len(objects.states):
         cells += layout.grid.list_cells(objects.states, objects.class_indexes, sequence)
     return np.array((cells + _NO_CELLS)[:MAX_CELL_COUNT], np.int32)

@@ -9,14 +9,18 @@ from dpsplit.privacy.cell_grid import CellGrid
 from dpsplit.privacy.levels import MAX_CELL_COUNT, Level, build_levels
 
 # A release whose sequence number is a multiple of this has one status cell, inside the same clip as its boxes.
-# In any other release, a status cell is a request to the device's own `Ticker`, and an edge ignores it.
+# In any other release, a status below SLOW_STATUS is a request to the device's own link, and an edge ignores it.
 STATUS_INTERVAL = 8
 # The first statuses are ranges of the object count, which start at these counts.
 MIN_OBJECT_COUNTS = (0, 1, 2, 4, 7, 12, 20, 34)
 STILL_WEIGHT = 0.125  # of an object that stands still, in that count and in the order of the clip
 COVERED_STATUS = len(MIN_OBJECT_COUNTS)
 MOVED_STATUS = COVERED_STATUS + 1
-STATUS_COUNT = MOVED_STATUS + 1
+# A board that does not run the network on every frame says so in the releases at SLOW_PHASE of STATUS_INTERVAL.
+# Its speed depends on the pixels, so this is a cell inside the clip, and no header.
+SLOW_STATUS = MOVED_STATUS + 1
+SLOW_PHASE = 4
+STATUS_COUNT = SLOW_STATUS + 1
 
 
 class ReleaseLayout:

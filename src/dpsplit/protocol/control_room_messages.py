@@ -24,6 +24,7 @@ AlertKind = Literal[
     "low_level",
     "low_frame_rate",
     "weak_tracks",
+    "slow_board",
     "silent",
     "exhausted",
     "closed",

@@ -36,8 +36,19 @@ MAX_PAGE_BYTES = 32 * 2**20
 _RUN_TAG_BIT_COUNT, _RANDOM_BIT_COUNT = 26, 36  # of a stream's identifier
 
 # The reasons for which a camera cannot count. Stored series use these indexes, so a new flag goes last.
-FLAGS = ("covered", "moved", "crowded", "low_level", "low_frame_rate", "weak_tracks", "takeover", "clock_step")
-TEMPORARY_FLAGS = ("covered", "crowded", "low_level", "low_frame_rate", "weak_tracks")  # their alerts end with them
+FLAGS = (
+    "covered",
+    "moved",
+    "crowded",
+    "low_level",
+    "low_frame_rate",
+    "weak_tracks",
+    "takeover",
+    "clock_step",
+    "slow_board",
+)
+# The alerts of these flags end with them.
+TEMPORARY_FLAGS = ("covered", "crowded", "low_level", "low_frame_rate", "weak_tracks", "slow_board")
 OBSERVATION_SERIES = 0
 MOVE_SERIES = 63 << 2
 FIRST_FLAG_END_SERIES = 64 << 2  # one series follows for each further second of the minute

@@ -19,7 +19,7 @@ SmallCount = Annotated[int, Meta(ge=0, lt=2**31)]
 # This admits any clock, also a wrong one: a value out of range makes the service refuse the whole report.
 UnixTime = Annotated[float, Meta(gt=-(2**40), lt=2**40)]
 Duration = Annotated[float, Meta(ge=0, lt=2**40)]
-ViewState = Literal["clear", "moved", "covered", "crowded", "low_level", "low_frame_rate", "weak_tracks"]
+ViewState = Literal["clear", "moved", "covered", "crowded", "low_level", "low_frame_rate", "weak_tracks", "slow_board"]
 
 
 class FeedBox(Struct, gc=False):

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from dpsplit.privacy.layout import STATUS_COUNT
+from dpsplit.privacy.layout import SLOW_STATUS
 from dpsplit.tracking.cells import VECTOR_DTYPE
 from dpsplit.tracking.compilation import Array
 from dpsplit.tracking.motion import GAUSSIAN_DTYPE, MODEL_COUNT
@@ -32,7 +32,7 @@ SESSION_DTYPE = build_dtype(
     slot_bits=np.int64,  # the slots that hold a track
     candidate_count=np.int64,
     picture=VECTOR_DTYPE,  # x0, y0, x1, y1
-    status_probabilities=(np.float32, STATUS_COUNT),
+    status_probabilities=(np.float32, SLOW_STATUS),  # of the statuses below that one
     object_count=np.float32,  # by the status cells, in which a still object has STILL_WEIGHT
     still_count=np.float32,  # by the tracks
     activity=np.float32,  # the highest score of a moving track
@@ -40,6 +40,7 @@ SESSION_DTYPE = build_dtype(
     excess_count=np.float32,  # see status.update_track_counts
     covered_share=np.float32,
     moved_share=np.float32,
+    slow_share=np.float32,  # see status.update_slow_share
     score_deficit=np.float32,  # see status.observe_track
     travel=np.float32,  # this and the next two: see status.observe_frame
     overlapping_travel=np.float32,

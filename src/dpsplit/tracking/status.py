@@ -8,14 +8,24 @@ from dpsplit.privacy.layout import (
     COVERED_STATUS,
     MIN_OBJECT_COUNTS,
     MOVED_STATUS,
-    STATUS_COUNT,
+    SLOW_PHASE,
+    SLOW_STATUS,
     STATUS_INTERVAL,
     STILL_WEIGHT,
 )
 from dpsplit.tracking.compilation import Array, Record, compile_inline
 from dpsplit.tracking.motion import MIN_UPRIGHT_ASPECT
 from dpsplit.tracking.records import MIN_COUNTED_SCORE
-from dpsplit.tracking.scene_states import CLEAR, COVERED, CROWDED, LOW_FRAME_RATE, LOW_LEVEL, MOVED, WEAK_TRACKS
+from dpsplit.tracking.scene_states import (
+    CLEAR,
+    COVERED,
+    CROWDED,
+    LOW_FRAME_RATE,
+    LOW_LEVEL,
+    MOVED,
+    SLOW_BOARD,
+    WEAK_TRACKS,
+)
 
 # The typical object count of each status. A covered or moved camera may have any.
 _STATUS_OBJECT_COUNTS = np.append(
@@ -25,6 +35,7 @@ INITIAL_PROBABILITIES = np.array([0.4, 0.2, 0.15, 0.1, 0.07, 0.04, 0.02, 0.0198,
 _NEIGHBOR_PROBABILITY, _JUMP_PROBABILITY = 0.12, 0.02  # from one status release to the next
 # Three statuses in a row start or end a view state, so that no decoy does.
 _VIEW_MEMORY, _MIN_VIEW_SHARE, _VIEW_HYSTERESIS = 0.6, 0.7, 0.4
+_CLEARED_SLOW_SHARE = 0.1  # five releases without the cell, which the dropout of the lowest level rarely causes
 _LOAD_TIME_CONSTANT_S = 3.0
 # Counts fail once an object is in a smaller share of the releases than this, divided by the root of the frame rate.
 _MIN_SEND_PROBABILITY_AT_1_HZ = 1.0
@@ -63,7 +74,7 @@ _MIN_DENSE_VEHICLE_COUNT = 18
 def update_status(session: Record, status_bits: int, level: Record) -> None:
     """Advance the hidden Markov model of the device's status by one release that has a status cell."""
     probabilities, previous, total = session.status_probabilities, 0.0, 0.0
-    for index in range(STATUS_COUNT):
+    for index in range(SLOW_STATUS):
         current = prior = probabilities[index]
         if index < COVERED_STATUS:
             below = previous if index else current
@@ -74,7 +85,7 @@ def update_status(session: Record, status_bits: int, level: Record) -> None:
         prior *= level.dropout_probability + is_present * (1 - level.dropout_probability) / level.decoy_probability
         probabilities[index], previous, total = prior, current, total + prior
     session.object_count = 0
-    for index in range(STATUS_COUNT):
+    for index in range(SLOW_STATUS):
         probabilities[index] /= total
         session.object_count += probabilities[index] * _STATUS_OBJECT_COUNTS[index]
     session.covered_share += (1 - _VIEW_MEMORY) * (probabilities[COVERED_STATUS] - session.covered_share)
@@ -82,11 +93,18 @@ def update_status(session: Record, status_bits: int, level: Record) -> None:
 
 
 @compile_inline
+def update_slow_share(session: Record, status_bits: int, sequence: int) -> None:
+    """Average how many of the releases that can report a slow board do so. A missed tick is not one of them."""
+    if sequence % STATUS_INTERVAL == SLOW_PHASE:
+        session.slow_share += (1 - _VIEW_MEMORY) * ((status_bits >> SLOW_STATUS & 1) - session.slow_share)
+
+
+@compile_inline
 def compute_send_probabilities(session: Record, capacity: int) -> tuple[float, float]:
     """Return the probabilities that a clip to `capacity` cells keeps a moving and a still object, without dropout."""
     moving_probability = still_probability = 0.0
     still_load = STILL_WEIGHT * session.still_count
-    for index in range(STATUS_COUNT):
+    for index in range(SLOW_STATUS):
         moving_count, weight = max(_STATUS_OBJECT_COUNTS[index] - still_load, 0), session.status_probabilities[index]
         probability = min(1, capacity / (max(1, moving_count) + still_load))
         moving_probability += weight * probability
@@ -220,6 +238,9 @@ def judge_scene(session: Record, level: Record, interval_s: float) -> int:
         return COVERED
     if session.moved_share > _MIN_VIEW_SHARE - _VIEW_HYSTERESIS * (session.state == MOVED):
         return MOVED
+    # A slow board causes the symptoms below, so it precedes them.
+    if session.slow_share > (_CLEARED_SLOW_SHARE if session.state == SLOW_BOARD else _MIN_VIEW_SHARE):
+        return SLOW_BOARD
     if session.mean_interval_s * _MIN_FRAME_RATE_HZ > 1:
         return LOW_FRAME_RATE
     has_statuses = session.frame_count >= 3 * STATUS_INTERVAL  # A decoy among the first ones can suggest a crowd.
