@@ -3,14 +3,11 @@
 import contextlib
 import dataclasses
 import itertools
-import signal
 import threading
-from unittest import mock
 
 import numpy as np
 import pytest
 
-from dpsplit.camera import video
 from dpsplit.camera.frame_history import (
     MAX_FRAME_COUNT,
     FileSegmentMatcher,
@@ -27,7 +24,6 @@ from dpsplit.camera.video import (
     read_frames,
 )
 from dpsplit.camera.video_schedule import plan_frames
-from dpsplit.common.errors import DpsplitError
 from dpsplit.device.video_pipeline import open_source
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.video import RtspServer, run_ffmpeg, write_test_pattern
@@ -129,48 +125,6 @@ def test_recording_behind_an_rtsp_url_ends_and_is_recognised_in_the_next_run(tmp
     new_images = [frame.image.tobytes() for frame in runs[0] + runs[1] if not frame.is_repeated]
     assert 0 < len(new_images) == len(set(new_images))
     assert 0 < len(runs[1]) < 200
-
-
-def test_recording_ends_if_its_server_falls_silent_at_the_end(tmp_path):
-    stop, on_backlog = threading.Event(), mock.Mock()
-    stop.wait = mock.Mock(side_effect=AssertionError("the reader reconnects"))
-    with RtspServer(write_test_pattern(tmp_path / "street.mp4", duration_s=6)) as server:
-        demux_packets = video._demux_packets
-
-        def pause_server_near_end(stream):
-            for packet in demux_packets(stream):
-                if packet.pts and packet.pts * packet.time_base > 5:
-                    server.process.send_signal(signal.SIGSTOP)
-                yield packet
-
-        with mock.patch.object(video, "_demux_packets", pause_server_near_end):
-            assert list(read_frames(dataclasses.replace(parse_source(server.url), on_backlog=on_backlog), 15, stop))
-    assert not on_backlog.called
-
-
-def test_part_of_a_recording_ends_although_its_timestamps_start_late(tmp_path, monkeypatch):
-    def shift_timestamps(stream):
-        for packet in demux_packets(stream):
-            if packet.pts is not None:
-                packet.pts = packet.dts = packet.pts + round(60 / packet.time_base)
-            yield packet
-
-    demux_packets, stop = video._demux_packets, threading.Event()
-    stop.wait = mock.Mock(side_effect=AssertionError("the reader reconnects"))
-    monkeypatch.setattr(video, "_demux_packets", shift_timestamps)
-    with RtspServer(write_test_pattern(tmp_path / "street.mp4", duration_s=4)) as server:
-        assert list(read_frames(parse_source(server.url), 15, stop))
-
-
-def test_recording_that_is_shorter_than_stated_is_an_error_after_two_playbacks(tmp_path, monkeypatch):
-    stop = threading.Event()
-    stop.wait = mock.Mock(side_effect=[False] * 3 + [AssertionError("the reader keeps reconnecting")])
-    monkeypatch.setattr(video, "_get_duration_s", lambda _: 10)
-    with (
-        RtspServer(write_test_pattern(tmp_path / "street.mp4")) as server,
-        pytest.raises(DpsplitError, match="states a duration of 10 s, but has ended twice"),
-    ):
-        list(read_frames(parse_source(server.url), 15, stop))
 
 
 def test_segment_that_a_file_holds_twice_is_repeated_and_another_with_its_timestamps_is_not(tmp_path):

@@ -9,12 +9,11 @@ import threading
 import time
 from unittest import mock
 
-import av
 import numpy as np
 import pytest
-from av.video.reformatter import VideoReformatter
 
-from dpsplit.camera.video import VideoSource, _convert_frame, parse_source, probe_source, read_frames
+from dpsplit.camera.containers import get_pixel_aspect_ratio
+from dpsplit.camera.video import VideoSource, parse_source, probe_source, read_frames
 from dpsplit.camera.video_schedule import BacklogError, SourceClock, plan_frames
 from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.device.video_pipeline import VideoJob, open_source
@@ -25,8 +24,8 @@ from tests.support.video import RtspServer, run_ffmpeg, write_test_pattern
 
 V4L2_PROGRAM = """
 import pathlib, threading
-from dpsplit.camera import video
-video.STALL_TIMEOUT_S = 1
+from dpsplit.camera import containers, video
+containers.STALL_TIMEOUT_S = 1
 frames = video.read_frames(video.parse_source("/dev/zero"), 10, threading.Event())
 next(frames)
 pathlib.Path("stall").touch()
@@ -98,7 +97,7 @@ def test_rtsps_ignores_the_proxy_of_the_environment(monkeypatch):
 
 def test_aspect_ratio_comes_from_the_decoder_if_no_keyframe_arrived_during_the_probe():
     stream = mock.Mock(sample_aspect_ratio=None, codec_context=mock.Mock(sample_aspect_ratio=12 / 11))
-    assert _convert_frame(stream, av.VideoFrame(704, 576), VideoReformatter(), 0)[1].pixel_aspect_ratio == 12 / 11
+    assert get_pixel_aspect_ratio(stream) == 12 / 11
 
 
 def test_transport_stream_is_read_beyond_a_change_of_its_packet_identifier(tmp_path):
@@ -118,12 +117,14 @@ def test_address_with_a_delimiter_in_its_password_is_refused_without_showing_it(
 
 
 def test_only_a_backlog_is_reported_before_a_reconnection(monkeypatch):
-    errors = [UnavailableError("stalled"), BacklogError("late"), []]
-    monkeypatch.setattr("dpsplit.camera.video._read_connection", read_connection := mock.Mock(side_effect=errors))
-    monkeypatch.setattr("dpsplit.camera.video._RECONNECT_DELAY_S", 0)
+    errors = [UnavailableError("stalled"), BacklogError("late"), InterruptedError]
+    monkeypatch.setattr("dpsplit.camera.live_source.open_connection", open_connection := mock.Mock(side_effect=errors))
+    monkeypatch.setattr("dpsplit.camera.reconnection._RECONNECT_DELAY_S", 0)
     call_counts = []
-    source = VideoSource("rtsp", "", on_backlog=lambda: call_counts.append(read_connection.call_count))
-    assert not list(read_frames(source, 15, threading.Event())) and call_counts == [2]
+    source = VideoSource("rtsp", "", on_backlog=lambda: call_counts.append(open_connection.call_count))
+    with pytest.raises(InterruptedError):
+        next(read_frames(source, 15, threading.Event()))
+    assert call_counts == [2]
 
 
 @pytest.mark.parametrize("pids", [(256, 300), (256, 300, 256, 400)])
@@ -163,7 +164,7 @@ def test_password_that_is_refused_during_a_run_is_tried_at_growing_intervals(tmp
 def test_service_of_systemd_waits_after_a_refused_password_instead_of_restarting(tmp_path, monkeypatch):
     monkeypatch.setenv("SYSTEMD_EXEC_PID", str(os.getpid()))
     with RtspServer(write_test_pattern(tmp_path / "street.mp4")) as server, monkeypatch.context() as patches:
-        patches.setattr("dpsplit.camera.video.time", clock := mock.Mock(wraps=time))
+        patches.setattr("dpsplit.camera.reconnection.time", clock := mock.Mock(wraps=time))
         clock.sleep.side_effect = [None, InterruptedError]
         with pytest.raises(InterruptedError):
             open_source(parse_source(server.url.replace("viewer", "unknown")), None, is_service=True)

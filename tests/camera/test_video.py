@@ -230,7 +230,7 @@ def test_rtsp_source_resumes_after_a_stall_and_a_restart(tmp_path, caplog):
 
 
 def test_rtsp_source_reconnects_when_its_packets_stop_decoding(tmp_path, monkeypatch, caplog):
-    monkeypatch.setattr("dpsplit.camera.video.STALL_TIMEOUT_S", 0.5)
+    monkeypatch.setattr("dpsplit.camera.live_connection.STALL_TIMEOUT_S", 0.5)
     path = write_test_pattern(tmp_path / "street.mp4", size="64x64", duration_s=120)
     content, stop = bytearray(path.read_bytes()), threading.Event()
     with av.open(path) as container:
@@ -320,6 +320,6 @@ def test_wait_for_a_keyframe_is_reported_and_outlasts_the_stall_timeout(tmp_path
     with RtspServer(path) as server:
         assert probe_source(parse_source(server.url)).letterbox.source_width == 64
         assert "waiting for a keyframe" in caplog.text
-        monkeypatch.setattr("dpsplit.camera.video.KEYFRAME_TIMEOUT_S", 1)
+        monkeypatch.setattr("dpsplit.camera.live_connection.KEYFRAME_TIMEOUT_S", 1)
         with pytest.raises(UnavailableError, match="no keyframe in 1 s"):
             probe_source(parse_source(server.url))

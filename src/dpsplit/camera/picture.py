@@ -1,0 +1,83 @@
+"""A decoded frame with its geometry, as YUV planes for the detector or as RGB for a person."""
+
+from typing import NamedTuple
+
+import av
+import numpy as np
+from av.video.plane import VideoPlane
+from av.video.reformatter import ColorRange, VideoReformatter
+
+from dpsplit.detector.frames import Letterbox, Pixels
+
+# The bits of an orientation
+_TRANSPOSED = 1
+_ROWS_REVERSED = 2
+_COLUMNS_REVERSED = 4
+
+
+class Picture(NamedTuple):
+    frame: av.VideoFrame  # as stored, not upright
+    orientation: int
+    letterbox: Letterbox  # of the upright picture
+    reformatter: VideoReformatter  # shared by a source's pictures, so only one thread may convert them
+
+    @property
+    def is_full_range(self) -> bool:
+        return self.frame.color_range == ColorRange.JPEG or self.frame.format.name.startswith("yuvj")
+
+    def get_planes(self) -> tuple[Pixels, ...]:
+        """Return upright views of the Y, U and V planes in 4:2:0. Only another pixel format is copied."""
+        frame = self.frame
+        if frame.format.name not in ("yuv420p", "yuvj420p"):
+            frame = self.reformatter.reformat(frame, format="yuv420p", interpolation="POINT", threads=1)
+        return tuple(self._turn_upright(_view_plane(plane)) for plane in frame.planes)
+
+    def to_rgb(self) -> Pixels:
+        """Return the upright image as a view of three contiguous planes."""
+        green, blue, red = map(_view_plane, convert_to_rgb(self.frame, self.reformatter, "gbrp").planes)
+        return self._turn_upright(np.array([red, green, blue]).transpose(1, 2, 0))
+
+    def _turn_upright(self, image: Pixels) -> Pixels:
+        if self.orientation & _TRANSPOSED:
+            image = image.swapaxes(0, 1)
+        row_step = -1 if self.orientation & _ROWS_REVERSED else 1
+        column_step = -1 if self.orientation & _COLUMNS_REVERSED else 1
+        return image[::row_step, ::column_step]
+
+
+class PictureBuilder:
+    """Gives all frames of one file or connection the same orientation: `orientation`, or that of the first frame."""
+
+    def __init__(self, orientation: int | None) -> None:
+        self._orientation = orientation
+        self._reformatter = VideoReformatter()
+
+    def build_picture(self, frame: av.VideoFrame, pixel_aspect_ratio: float) -> Picture:
+        if self._orientation is None:
+            self._orientation = _read_orientation(frame)
+        if self._orientation & _TRANSPOSED:
+            letterbox = Letterbox(frame.height, frame.width, pixel_aspect_ratio**-1)
+        else:
+            letterbox = Letterbox(frame.width, frame.height, pixel_aspect_ratio)
+        return Picture(frame, self._orientation, letterbox, self._reformatter)
+
+
+def convert_to_rgb(frame: av.VideoFrame, reformatter: VideoReformatter, format_name: str) -> av.VideoFrame:
+    # The default, bilinear interpolation of chroma would carry a masked area's color into neighboring rows.
+    return reformatter.reformat(frame, format=format_name, interpolation="POINT", threads=1)
+
+
+def _view_plane(plane: VideoPlane) -> Pixels:
+    return np.ndarray((plane.height, plane.width), np.uint8, plane, strides=(plane.line_size, 1))  # type: ignore[arg-type]
+
+
+def _read_orientation(frame: av.VideoFrame) -> int:
+    if (display_matrix := frame.side_data.get("DISPLAYMATRIX")) is None:
+        return 0
+    # Unlike `frame.rotation`, the matrix includes mirroring.
+    matrix = np.frombuffer(bytes(display_matrix), np.int32).reshape(3, 3)[:2, :2]
+    if is_transposed := abs(matrix[0, 1]) > abs(matrix[0, 0]):
+        matrix = matrix[::-1]
+    return int(
+        _TRANSPOSED * is_transposed + _ROWS_REVERSED * (matrix[1, 1] < 0) + _COLUMNS_REVERSED * (matrix[0, 0] < 0)
+    )

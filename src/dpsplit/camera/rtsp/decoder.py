@@ -1,0 +1,135 @@
+"""Decodes access units, and holds no picture unless the stream has shown that it reorders them.
+
+The decoder starts with an SPS that allows no reordering. When a picture turns out to be out of order, a new decoder
+with the camera's own SPS takes over for the rest of the connection.
+"""
+
+import collections
+import contextlib
+import functools
+from typing import Any, NamedTuple
+
+import av
+from av.video.frame import PictureType
+
+from dpsplit.camera.rtsp.access_units import AccessUnit, Stamp
+from dpsplit.camera.rtsp.nal_units import Codec, join_nal_units
+from dpsplit.camera.rtsp.sequence_parameters import parse_sequence_parameters
+from dpsplit.camera.source import DECODER_OPTIONS
+
+_MAX_PARAMETER_SET_COUNT = 32
+_MAX_PARAMETER_SET_BYTES = 2**16
+_MAX_HELD_UNIT_COUNT = 34  # 16 reordered frames of two fields, and the present one
+_MAX_REPLAY_UNIT_COUNT = 8  # from an entry point. B-frames begin within these; otherwise the next entry point counts.
+
+
+class DecodedFrame(NamedTuple):
+    frame: av.VideoFrame
+    stamp: Stamp
+    is_entry_point: bool
+
+
+class UnitDecoder:
+    def __init__(self, codec: Codec) -> None:
+        self.codec = codec
+        self.is_reordered = False
+        self.has_error = False  # since the first frame
+        self.stated_size = (0, 0)  # by the latest SPS
+        self._parse_sps = functools.lru_cache(_MAX_PARAMETER_SET_COUNT)(parse_sequence_parameters)
+        self._parameter_sets: list[bytes] = []  # in the order of their latest arrival
+        self._stamps: dict[int, tuple[Stamp, bool]] = {}  # of the units in the decoder, by their `pts`
+        self._unit_count = 0
+        self._replay_units: list[tuple[int, AccessUnit]] = []
+        self._returned_indexes = collections.deque[int](maxlen=_MAX_REPLAY_UNIT_COUNT)
+        self._latest_timestamp: int | None = None  # of a frame from the present decoder
+        self.context = self._create_context()
+
+    def decode_unit(self, unit: AccessUnit) -> list[DecodedFrame]:
+        """Return frames in presentation order. After a loss, the decoder returns none until it has recovered."""
+        self._record_parameter_sets(unit)
+        if unit.follows_loss:
+            self._restart_decoder()
+        self._unit_count += 1
+        if unit.is_entry_point:
+            self._replay_units = [(self._unit_count, unit)]
+        elif 0 < len(self._replay_units) < _MAX_REPLAY_UNIT_COUNT:
+            self._replay_units.append((self._unit_count, unit))
+        else:
+            self._replay_units = []
+        frames = self._feed_unit(self._unit_count, unit)
+        if not self.is_reordered and self._shows_reordering(unit, frames):
+            frames = self._allow_reordering()
+        if frames:
+            self._latest_timestamp = unit.stamp.timestamp
+        return self._attach_stamps(frames or [])
+
+    def flush_frames(self) -> list[DecodedFrame]:
+        return self._attach_stamps(self._decode_packet(None) or [])
+
+    def _shows_reordering(self, unit: AccessUnit, frames: list[av.VideoFrame] | None) -> bool:
+        """FFmpeg drops a picture of H.264 that is out of order, and returns one of H.265."""
+        if self._latest_timestamp is None or frames is None:
+            return False
+        return not frames or (frames[0].pict_type == PictureType.B and unit.stamp.timestamp < self._latest_timestamp)
+
+    def _allow_reordering(self) -> list[av.VideoFrame]:
+        self.is_reordered = True
+        replay_units = self._replay_units
+        self._restart_decoder()
+        return [frame for index, unit in replay_units for frame in self._feed_unit(index, unit) or []]
+
+    def _create_context(self) -> av.VideoCodecContext:
+        context = av.CodecContext.create(self.codec.name, "r")
+        assert isinstance(context, av.VideoCodecContext)
+        context.options = dict(DECODER_OPTIONS)
+        return context
+
+    def _restart_decoder(self) -> None:
+        self.context = self._create_context()
+        self._latest_timestamp = None
+        self._replay_units = []
+
+    def _record_parameter_sets(self, unit: AccessUnit) -> None:
+        for header in unit.headers:
+            if self.codec.get_type(header) != self.codec.sei_type and len(header) <= _MAX_PARAMETER_SET_BYTES:
+                # Each type has its own limit, so that PPSs that change do not displace the only SPS.
+                same_type = [each for each in self._parameter_sets if each[0] == header[0] and each != header]
+                others = [each for each in self._parameter_sets if each[0] != header[0]]
+                self._parameter_sets = [*others, *same_type[-_MAX_PARAMETER_SET_COUNT:], header]
+
+    def _feed_unit(self, index: int, unit: AccessUnit) -> list[av.VideoFrame] | None:
+        """Return None if the unit is damaged."""
+        if not self.context.is_open:
+            for parameter_set in sorted(self._parameter_sets, key=self.codec.get_type):
+                with contextlib.suppress(av.FFmpegError):  # a packet without a slice is an error, but is parsed
+                    self.context.decode(av.Packet(join_nal_units([self._convert_header(parameter_set)])))
+            unit = unit._replace(headers=[each for each in unit.headers if each not in self._parameter_sets])
+        packet: av.Packet[Any] = av.Packet(join_nal_units([*map(self._convert_header, unit.headers), *unit.slices]))
+        packet.pts = index
+        self._stamps[index] = (unit.stamp, unit.is_entry_point)
+        self._stamps.pop(index - _MAX_HELD_UNIT_COUNT, None)
+        return self._decode_packet(packet)
+
+    def _convert_header(self, header: bytes) -> bytes:
+        if self.codec.get_type(header) != self.codec.sps_type or len(header) > _MAX_PARAMETER_SET_BYTES:
+            return header
+        parameters = self._parse_sps(self.codec, header)
+        if not parameters:
+            return header
+        self.stated_size = (parameters.width, parameters.height)
+        return header if self.is_reordered else parameters.unit_without_reordering
+
+    def _decode_packet(self, packet: "av.Packet[Any] | None") -> list[av.VideoFrame] | None:
+        try:
+            return self.context.decode(packet)
+        except av.FFmpegError:  # decoders report damaged data with many codes
+            self.has_error |= self._latest_timestamp is not None
+            return None
+
+    def _attach_stamps(self, frames: list[av.VideoFrame]) -> list[DecodedFrame]:
+        decoded_frames = []
+        for frame in frames:
+            if frame.pts in self._stamps and frame.pts not in self._returned_indexes:
+                self._returned_indexes.append(frame.pts)
+                decoded_frames.append(DecodedFrame(frame, *self._stamps[frame.pts]))
+        return decoded_frames
