@@ -4,7 +4,6 @@ The decoder starts with an SPS that allows no reordering. When a picture turns o
 with the camera's own SPS takes over for the rest of the connection.
 """
 
-import collections
 import contextlib
 import functools
 from typing import Any, NamedTuple
@@ -40,7 +39,8 @@ class UnitDecoder:
         self._stamps: dict[int, tuple[Stamp, bool]] = {}  # of the units in the decoder, by their `pts`
         self._unit_count = 0
         self._replay_units: list[tuple[int, AccessUnit]] = []
-        self._returned_indexes = collections.deque[int](maxlen=_MAX_REPLAY_UNIT_COUNT)
+        self._returned_index = 0  # the `pts` of the latest frame that was returned
+        self._is_replaying = False  # until the new decoder has reached that frame
         self._latest_timestamp: int | None = None  # of a frame from the present decoder
         self.context = self._create_context()
 
@@ -76,6 +76,7 @@ class UnitDecoder:
         self.is_reordered = True
         replay_units = self._replay_units
         self._restart_decoder()
+        self._is_replaying = any(index == self._returned_index for index, _ in replay_units)
         return [frame for index, unit in replay_units for frame in self._feed_unit(index, unit) or []]
 
     def _create_context(self) -> av.VideoCodecContext:
@@ -88,6 +89,7 @@ class UnitDecoder:
         self.context = self._create_context()
         self._latest_timestamp = None
         self._replay_units = []
+        self._is_replaying = False
 
     def _record_parameter_sets(self, unit: AccessUnit) -> None:
         for header in unit.headers:
@@ -129,7 +131,9 @@ class UnitDecoder:
     def _attach_stamps(self, frames: list[av.VideoFrame]) -> list[DecodedFrame]:
         decoded_frames = []
         for frame in frames:
-            if frame.pts in self._stamps and frame.pts not in self._returned_indexes:
-                self._returned_indexes.append(frame.pts)
+            if self._is_replaying:
+                self._is_replaying = frame.pts != self._returned_index and self._returned_index in self._stamps
+            elif frame.pts is not None and frame.pts in self._stamps:
+                self._returned_index = frame.pts
                 decoded_frames.append(DecodedFrame(frame, *self._stamps[frame.pts]))
         return decoded_frames
