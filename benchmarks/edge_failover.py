@@ -22,14 +22,14 @@ from pathlib import Path
 from dpsplit.common.parallel import count_cores
 from dpsplit.device import session_pair, transitions
 from dpsplit.device.budget import Budget
+from dpsplit.device.device import RELEASE_WAIT_S
 from dpsplit.device.edge_link import STANDBY_DELAY_S, EdgeLink
-from dpsplit.device.offload_queue import RELEASE_OFFSET_S, OffloadQueue, Tick
+from dpsplit.device.offload_queue import REPLY_TIMEOUT_S, OffloadQueue, PendingSlot
 from dpsplit.device.overload_backoff import OverloadBackoff
 from dpsplit.protocol.datagrams import ENVELOPE_STRUCT, REPLY_STRUCT, TAG_BYTES, ReplyHeader, Status
 from dpsplit.protocol.edge_messages import GET_EDGE_STATUS
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
-from dpsplit.simulation.history import CAPTURE_LEAD_S
 from dpsplit.transport.runtime import Runtime
 
 import numpy as np
@@ -50,7 +50,6 @@ class ReplayingDevice:
         self, connector: EdgeConnector, workload: Workload, index: int, district: int, round_trip_s: float
     ) -> None:
         self._workload, self._index, self._round_trip_s, self._actions = workload, index, round_trip_s, []
-        self._model = transitions.ModelLoaded(1, b"", workload.spec.layout)
         self._loop, self._timer_s, self._timer = asyncio.get_running_loop(), math.inf, None
         self.runtime, self.on_time_indexes, self.move_times_s = connector.build_runtime(index), [], []
         self.sizes_bytes = {"primary": 0, "standby": 0}
@@ -58,10 +57,10 @@ class ReplayingDevice:
         budget = Budget(LIMITS, fps=MEAN_FPS, is_recorded=False)
         budget.grant = connector.sign_grant(self.runtime)
         self._sessions, self._backoff = (
-            session_pair.SessionPair(budget, self._actions, CAPTURE_LEAD_S),
+            session_pair.SessionPair(budget, self._actions, 0),
             OverloadBackoff(),
         )
-        self._queue = OffloadQueue(self._sessions, self._actions, CAPTURE_LEAD_S)
+        self._queue = OffloadQueue(self._sessions, self._actions)
         self.link = EdgeLink(
             self.runtime,
             home_edge=connector.configuration.edges[district],
@@ -81,8 +80,9 @@ class ReplayingDevice:
     def send_release(self, frame_index: int, due_time_s: float) -> None:
         if self._sessions.primary and self._backoff.admit_frame(time.monotonic()):
             header, release = self._workload.get_release(self._index, frame_index)
-            tick = Tick(frame_index, frame_index, due_time_s - RELEASE_OFFSET_S, 1, self._model, None, header, release)
-            self._queue.add_tick(tick)
+            deadline_s = due_time_s - RELEASE_WAIT_S + REPLY_TIMEOUT_S
+            slot = PendingSlot(frame_index, 1, 1, None, header, release, due_time_s, deadline_s, deadline_s)
+            self._queue.add_slot(slot, time.monotonic())
             self._handle_input(transitions.TimerExpired())
 
     def _handle_input(self, event: transitions.Input) -> None:
@@ -105,7 +105,7 @@ class ReplayingDevice:
                 self._sessions.close_session(event.session_number, now_s)
         while self._actions:
             self._perform_action(self._actions.pop(0))
-        if (timer_s := min([self._sessions.timer_s, *(tick.timer_s for tick in self._queue.ticks)])) < self._timer_s:
+        if (timer_s := min([self._sessions.timer_s, *(slot.timer_s for slot in self._queue.slots)])) < self._timer_s:
             if self._timer:
                 self._timer.cancel()
             self._timer_s = timer_s
@@ -121,7 +121,7 @@ class ReplayingDevice:
                             self._get_delay_s(session.edge.name), session.channel.send_message, action.plaintext
                         )
             case transitions.DeliverResult(reason=None):
-                self.on_time_indexes.append(action.tick_number)
+                self.on_time_indexes.append(action.frame_index)
             case transitions.LeaveEdge():
                 self.link.leave_edge(action.fault)
             case transitions.CloseSession():

@@ -11,7 +11,8 @@ from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 
-from dpsplit.device.offload_queue import RELEASE_OFFSET_S, REPLY_TIMEOUT_S
+from dpsplit.device.device import RELEASE_WAIT_S
+from dpsplit.device.offload_queue import REPLY_TIMEOUT_S
 from dpsplit.device.overload_backoff import OverloadBackoff
 from dpsplit.launcher.roles import run_until_terminated
 from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, RequestHeader, Status
@@ -21,7 +22,7 @@ import numpy as np
 from edge_load.workload import CLIP_COUNT, Workload, count_wrong_replies
 
 MEAN_FPS = 15
-TIME_LIMIT_MS = round((REPLY_TIMEOUT_S - RELEASE_OFFSET_S) * 1000)
+TIME_LIMIT_MS = round((REPLY_TIMEOUT_S - RELEASE_WAIT_S) * 1000)
 WARMUP_S = 2.0
 _DRAIN_S = 0.5
 _CHECKED_DEVICE_COUNT = 4

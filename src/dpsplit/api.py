@@ -17,7 +17,7 @@ from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.detector.frames import INPUT_SCALE, Letterbox, Pixels
 from dpsplit.device.camera_device import CameraDevice
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
-from dpsplit.device.pacing import CALL_LEAD_S
+from dpsplit.device.link_connection import LinkConnection, run_with_link
 from dpsplit.device.results import Box, FrameResult, ResultFormat
 from dpsplit.launcher.device_runtime import open_device_runtime
 from dpsplit.privacy.profiles import ProfileName
@@ -48,7 +48,7 @@ def _is_present_time(timestamp_s: float) -> bool:
 
 
 class Detector:
-    """A context manager that runs one device: its pixel work on a background thread, and its link in a process.
+    """A context manager that runs one device: its pixel work in the calling thread, and its link in a process.
 
     With `configuration_path` it is an enrolled device of that deployment. Without, it starts a temporary cluster on
     this machine with the given `profile` and `model_path`. Entry waits up to 20 s for the device to come online;
@@ -95,6 +95,7 @@ class Detector:
             self._calibrated.set_result(calibration)
         self._has_runtime: concurrent.futures.Future[None] = concurrent.futures.Future()
         self._stopped: concurrent.futures.Future[None] = concurrent.futures.Future()
+        self._result: concurrent.futures.Future[FrameResult] = concurrent.futures.Future()
         self._lock = threading.Lock()
         self._frame_index = -1
         self._timestamp_s: float | None = None  # of the previous call
@@ -116,7 +117,7 @@ class Detector:
     def detect_frame(self, image: Pixels, *, timestamp_s: float | None = None) -> FrameResult:
         """Return the result for an RGB `image` of shape (height, width, 3), which is the same in every call.
 
-        Each call is a new frame and a new release, so pass an image once. Each call waits for the device's next tick.
+        Each call is a new frame and a new release, so pass an image once. Each call waits for the device's next slot.
         The guarantee's durations count in `timestamp_s`, the image's capture time on any clock. The default is the time
         of the call, so give it in every call if the images come from a recording or a queue.
         """
@@ -147,9 +148,18 @@ class Detector:
                     self._started = concurrent.futures.Future()
                     self._restarted.set_result(None)
                     self._wait_for_result(self._started)
-            called_at_s, pixels = time.monotonic(), calibration.letterbox.resize_image(image, INPUT_SCALE)
-            detection = self._detect_frame(pixels, called_at_s)
-            return self._wait_for_result(asyncio.run_coroutine_threadsafe(detection, self._loop))
+            called_at_s = time.monotonic()
+            self._frame_index = max(self._frame_index + 1, math.floor(called_at_s * self._fps))
+            frame = Frame(
+                self._frame_index,
+                called_at_s if timestamp_s is None else float(timestamp_s),
+                called_at_s,
+                calibration.letterbox.resize_image(image, INPUT_SCALE),
+                has_source_time=timestamp_s is not None,
+            )
+            self._result = concurrent.futures.Future()
+            self._device.submit_frame(frame)
+            return self._wait_for_result(self._result)
 
     def _check_timestamp(self, timestamp_s: float | None) -> None:
         if self._frame_index >= 0 and (timestamp_s is None) != (self._timestamp_s is None):
@@ -176,6 +186,13 @@ class Detector:
             self._started.set_result(None)
             await asyncio.wait(list(map(asyncio.wrap_future, end_futures)), return_when=asyncio.FIRST_COMPLETED)
 
+        async def run_devices(link: LinkConnection) -> None:
+            for end_futures in ([self._stopped, self._restarted], [self._stopped]):
+                if not self._stopped.done():
+                    camera = Camera(view=view, awaits_results=True, is_recording=bool(self._is_recording))
+                    self._device = CameraDevice(runtime, camera, self._set_result, edge_name=self._edge_name)
+                    await self._device.run_with_producer(link, serve_calls(*end_futures))
+
         async with self._runtime_context as (runtime, warp_secret):
             fleet_fps = runtime.configuration.fleet.fps
             self._fps = fleet_fps if self._requested_fps is None else self._requested_fps
@@ -186,30 +203,12 @@ class Detector:
             if self._calibrated.cancelled():
                 return
             view = self._calibrated.result().build_view(fps=self._fps, warp_secret=warp_secret)
-            self._loop = asyncio.get_running_loop()
             self._format = ResultFormat(runtime.name, view.letterbox, self._min_score)
-            for end_futures in ([self._stopped, self._restarted], [self._stopped]):
-                if not self._stopped.done():
-                    is_recording = bool(self._is_recording)
-                    lead_s = 0 if is_recording else CALL_LEAD_S
-                    camera = Camera(view=view, awaits_results=True, is_recording=is_recording, capture_lead_s=lead_s)
-                    self._device = CameraDevice(runtime, camera, self._edge_name)
-                    await self._device.run_with_producer(serve_calls(*end_futures))
+            await run_with_link(run_devices)
 
-    async def _detect_frame(self, pixels: Pixels, called_at_s: float) -> FrameResult:
-        now_s = time.monotonic()
-        self._frame_index = max(self._frame_index + 1, math.floor(now_s * self._fps))
-        timestamp_s = now_s if self._timestamp_s is None else float(self._timestamp_s)
-        frame = Frame(
-            self._frame_index,
-            timestamp_s,
-            now_s,
-            pixels,
-            has_source_time=self._timestamp_s is not None,
-            age_s=now_s - called_at_s,
-        )
-        result = await self._device.submit_frame(frame)
-        return self._convert_result(await result)
+    def _set_result(self, result: DetectionResult) -> None:
+        if result.frame_index == self._frame_index:  # otherwise its call has been interrupted
+            self._result.set_result(self._convert_result(result))
 
     def _convert_result(self, result: DetectionResult) -> FrameResult:
         offset_s = time.time() - time.monotonic() if self._timestamp_s is None else 0

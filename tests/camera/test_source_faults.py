@@ -121,7 +121,7 @@ def test_only_a_backlog_is_reported_before_a_reconnection(monkeypatch):
     monkeypatch.setattr("dpsplit.camera.live_source.open_connection", open_connection := mock.Mock(side_effect=errors))
     monkeypatch.setattr("dpsplit.camera.reconnection._RECONNECT_DELAY_S", 0)
     call_counts = []
-    source = VideoSource("rtsp", "", on_backlog=lambda: call_counts.append(open_connection.call_count))
+    source = VideoSource("rtsp", "", on_backlog=lambda _: call_counts.append(open_connection.call_count))
     with pytest.raises(InterruptedError):
         next(read_frames(source, 15, threading.Event()))
     assert call_counts == [2]

@@ -89,7 +89,7 @@ def test_indexes_and_source_times_rise_for_any_timestamps(steps):
             continue
         if frame_index is not None:
             assert frame_index > previous[0] and schedule.source_time_s > previous[1]
-            assert abs(frame_index + 0.5 - schedule.source_time_s * 15) < 0.501
+            assert frame_index > schedule.source_time_s * 15 - 1
             previous = frame_index, schedule.source_time_s
 
 
@@ -122,7 +122,8 @@ def test_rate_rises_once_with_the_source_up_to_the_maximum():
 def test_burst_of_one_cap_pays_for_every_frame_that_passes(source_fps, expected_fps):
     limits = compute_limits(get_profile("balanced", burst_frame_count=1), fps=15)
     schedule, bucket, costs = LiveSchedule(15, has_min_interval=True), TokenBucket(limits), []
-    for time_s in np.arange(60 * source_fps) / source_fps:
+    schedule.start_connection(START_S)
+    for time_s in np.arange(61 * source_fps) / source_fps:
         if schedule.admit_frame(time_s, START_S + time_s):
             costs.append(bucket.add_frame(schedule.source_time_s))
             bucket.spend_tokens(costs[-1])
@@ -186,7 +187,7 @@ def test_backlog_of_frames_of_one_size_ends_the_connection():
         assert times_s
 
 
-@pytest.mark.xfail(reason="bug 815: large keyframes change the measured ratio of a slow clock", raises=OpenBugError)
+@pytest.mark.xfail(reason="bug 815: large keyframes make a slow clock look like a backlog", raises=OpenBugError)
 def test_slow_clock_stays_connected_if_its_keyframes_take_several_periods():
     def count_reconnections(keyframe_transfer_s):
         (schedule := LiveSchedule(15)).start_connection(0)

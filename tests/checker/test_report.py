@@ -54,7 +54,7 @@ def test_report_counts_what_the_devices_did(script):
     assert report["frames"] == counts
     assert [district["offloaded_fraction"] for district in report["districts"]] == [200 / 206, None]
     assert not report["metrics"]["D5"]["is_met"]
-    assert report["latency_ms"] == pytest.approx({"p50": 65.25, "p99": 65.25, "max": 240}, abs=0.3)
+    assert report["latency_ms"] == pytest.approx({"p50": 32.25, "p99": 32.25, "max": 200}, abs=0.3)
     assert report["edge_queue_time_ms"] == {"p99": 15, "worst_second_p99": 15}
     medians_ms = {name: phase["p50"] for name, phase in report["phases_ms"].items()}
     send_ms = medians_ms.pop("capture_to_send")

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 import shutil
 import signal
 import subprocess
@@ -23,17 +24,16 @@ from dpsplit.camera.video import (
     parse_source,
     probe_source,
 )
-from dpsplit.camera.video_schedule import FramePlan
+from dpsplit.camera.video_schedule import LiveSchedule
 from dpsplit.common.errors import DpsplitError
 from dpsplit.detector.frames import INPUT_SHAPE
 from dpsplit.detector.model import load_packaged_model
-from dpsplit.device.budget import Budget
 from dpsplit.device.camera_device import CameraDevice
+from dpsplit.device.frame_processor import FrameProcessor
 from dpsplit.device.frames import Camera, Frame, Reason
-from dpsplit.device.link_process import _LinkProcess
+from dpsplit.device.link_connection import run_with_link
+from dpsplit.device.slot_runner import SlotRunner
 from dpsplit.device.video_pipeline import StaleJobError, VideoJob, VideoPipeline
-from dpsplit.privacy.guarantees import compute_limits
-from dpsplit.privacy.profiles import get_profile
 from dpsplit.protocol.identity import Role
 from tests.support.approval import serve_model
 from tests.support.deployment import wait_until
@@ -64,15 +64,17 @@ async def run_live_camera(cluster):
     """Yield the list of results, and the task that runs the device."""
 
     async def produce_frames():
-        start_s, pixels = time.monotonic(), np.zeros(INPUT_SHAPE, np.uint8)
-        for index in itertools.count():
-            result = await device.submit_frame(Frame(index, index / 15, time.monotonic(), pixels))
-            result.add_done_callback(lambda future: future.cancelled() or results.append(future.result()))
-            await asyncio.sleep(start_s + (index + 1) / 15 - time.monotonic())
+        start_s, pixels, schedule = time.monotonic(), np.zeros(INPUT_SHAPE, np.uint8), LiveSchedule(15)
+        for index in itertools.count(-1):
+            time_s = start_s + index / 15
+            await asyncio.sleep(time_s - time.monotonic())
+            if schedule.admit_frame(time_s, time_s) is not None:
+                frame = Frame(index, schedule.source_time_s, time_s, pixels, assignment=schedule.assignment)
+                await asyncio.to_thread(device.submit_frame, frame)
 
     camera, results = Camera(view=CALIBRATION.build_view(fps=15, warp_secret=b"a")), []
-    device = CameraDevice(await cluster.enroll_device(), camera)
-    task = asyncio.create_task(device.run_with_producer(produce_frames()))
+    device = CameraDevice(await cluster.enroll_device(), camera, results.append)
+    task = asyncio.create_task(run_with_link(lambda link: device.run_with_producer(link, produce_frames())))
     try:
         await wait_until(lambda: task.done() or (results and results[-1].source == "offloaded"))
         yield results, task
@@ -138,7 +140,9 @@ async def test_recording_that_release_0_3_has_charged_is_not_released_again(clus
     options = extract_release("bbe796b", tmp_path)
     output = await asyncio.to_thread(subprocess.check_output, [sys.executable, "-c", code, path], text=True, **options)
     with monkeypatch.context() as patch:
-        patch.setattr("dpsplit.camera.video.identify_recording", lambda _: RecordingIdentity(bytes.fromhex(output), 0))
+        identity = RecordingIdentity(bytes.fromhex(output), 0)
+        for module_name in ("video", "file_source"):
+            patch.setattr(f"dpsplit.camera.{module_name}.identify_recording", lambda _: identity)
         assert any(result.sequence for result in await detect_file(cluster, path))
     shutil.rmtree(cluster.configuration.get_data_directory(Role.DEVICE, "camera"))
     assert {result.reason for result in await detect_file(cluster, path)} == {Reason.REPEATED_FRAME}
@@ -179,19 +183,11 @@ async def test_service_offloads_without_a_writable_disk_and_logs_why(cluster, tm
 async def test_file_reserves_twenty_seconds_ahead_at_a_low_rate(cluster, tmp_path):
     path = write_test_pattern(tmp_path / "street.mp4", fps=30, duration_s=30)
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(CameraDevice, "submit_frame", mock.AsyncMock(side_effect=DpsplitError("first frame")))
+        patch.setattr(FrameProcessor, "process_frame", mock.Mock(side_effect=DpsplitError("first frame")))
         with pytest.raises(DpsplitError, match="first frame"):
             await detect_file(cluster, path, max_fps=1)
     (limit_path,) = cluster.configuration.get_data_directory(Role.DEVICE, "camera").glob("frame-limit-*")
     assert int(limit_path.read_text()) == pytest.approx(20 * 30, abs=20)
-
-
-async def test_service_at_a_low_rate_can_renew_while_its_releases_wait_for_their_ticks(cluster):
-    view, plan = CALIBRATION.build_view(fps=1, warp_secret=b"a"), FramePlan(np.arange(60), np.arange(60.0))
-    pacing = CameraDevice(await cluster.enroll_device(), Camera(view=view, plan=plan))._pacing
-    budget = Budget(limits := compute_limits(get_profile("balanced"), fps=1), fps=1, is_recorded=True)
-    budget.get_unsent_cost = lambda: pacing.lead_s / pacing.period_s * limits.cap
-    assert budget.can_renew
 
 
 async def test_live_camera_follows_a_new_version_and_outlasts_a_pause_of_its_link(cluster):
@@ -228,21 +224,15 @@ async def test_live_frames_get_local_results_while_the_link_is_stopped(cluster):
 async def test_dead_or_hung_link_process_ends_the_device(cluster, monkeypatch, signal_number):
     with pytest.raises(DpsplitError, match=r"(child|link) process"):
         async with run_live_camera(cluster) as (_, task):
-            monkeypatch.setattr("dpsplit.device.camera_device._LINK_TIMEOUT_S", 1)
+            monkeypatch.setattr("dpsplit.device.link_connection._LINK_TIMEOUT_S", 1)
             find_link_process().send_signal(signal_number)
             await task
 
 
-async def test_service_does_not_wait_for_a_lost_edge():
-    def find_local_reason(frame_index):
-        polled_indexes.append(frame_index)
-        return Reason.EDGE_UNREACHABLE if frame_index else None
-
-    link, polled_indexes = mock.Mock(_is_stopping=False, _capacity_timeout_s=2), []
-    link._options.camera.is_recording, link._driver.machine.find_local_reason = False, find_local_reason
-    for frame_index in range(3):
-        await _LinkProcess._wait_for_capacity(link, frame_index)
-    assert polled_indexes == [0, 1, 2]
+def test_service_does_not_wait_for_a_lost_edge():
+    runner = mock.Mock(_is_recording=False, _capacity_timeout_s=2, _capacity_timeout_at_s=math.inf)
+    runner._machine.find_local_reason.side_effect = [Reason.STARTING, None, Reason.EDGE_UNREACHABLE]
+    assert [SlotRunner._check_capacity(runner, now_s) for now_s in (0, 0.1, 0.2)] == [False, True, True]
 
 
 @pytest.mark.slow
@@ -283,26 +273,23 @@ async def read_rtsp_results(cluster, directory, fps):
 
 
 @pytest.mark.slow
-async def test_latency_includes_the_wait_for_the_next_rtsp_frame(cluster, tmp_path):
+async def test_result_of_a_slow_rtsp_camera_comes_within_the_deadline(cluster, tmp_path):
     results = await read_rtsp_results(cluster, tmp_path, 3)
-    assert np.median([result.latency_ms for result in results]) > 300
+    assert np.median([result.latency_ms for result in results]) <= 150
     assert all(result.source == "local" for result in results if result.latency_ms > 150)
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(reason="bug 930: an RTSP frame waits for the next one, outside its deadline", raises=OpenBugError)
-async def test_result_of_a_slow_rtsp_camera_comes_within_the_deadline(cluster, tmp_path):
-    results = await read_rtsp_results(cluster, tmp_path, 3)
-    with expect_open_bug():
-        assert np.median([result.latency_ms for result in results]) <= 150
+async def test_camera_that_becomes_faster_keeps_its_run_until_an_accountant_answers(cluster, monkeypatch):
+    monkeypatch.setattr("dpsplit.camera.video_schedule._RATE_WINDOW_S", 0.5)
 
-
-async def test_camera_that_becomes_faster_keeps_its_run_until_an_accountant_answers(cluster, tmp_path):
     class FasterJob(VideoJob):
         def read_frames(self, fps, stop):
             image, start_s, index = np.zeros((180, 320, 3), np.uint8), time.monotonic(), 0
+            schedule = LiveSchedule(fps, 10, can_raise_rate=self.source.can_raise_rate)
             while not stop.wait(start_s + index / 10 - time.monotonic()):
-                yield SourceFrame(index, 0, (index + 0.25) / 10, image, self.properties.letterbox, fps=rates[-1])
+                if frame_index := schedule.admit_frame(index / 10, time.monotonic()):
+                    fields = {"fps": schedule.fps, "assignment": schedule.assignment}
+                    yield SourceFrame(frame_index, 0, schedule.source_time_s, image, CALIBRATION.letterbox, **fields)
                 index += 10 // rates[-1]
 
     def count_releases(incarnation):
@@ -320,6 +307,7 @@ async def test_camera_that_becomes_faster_keeps_its_run_until_an_accountant_answ
         rates.append(10)
         release_count = count_releases(incarnation)
         await wait_until(lambda: count_releases(incarnation) > release_count + 10)
+        assert results[-1].incarnation == incarnation
         await cluster.start_server(Role.ACCOUNTANT, "accountant-0")
         await wait_until(lambda: results[-1].sequence and results[-1].incarnation > incarnation, timeout_s=90)
     finally:

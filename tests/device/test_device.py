@@ -158,7 +158,7 @@ async def test_repeated_stale_and_overdue_frames_are_not_released(cluster):
         index = (await running.detect_until_offloaded()).frame_index
         repeated, stale = await running.detect_frame(index=index), await running.detect_frame(age_s=1000)
         await asyncio.sleep(0.2)
-        overdue = await running.detect_until(lambda result: result.sequence) and await running.detect_frame(age_s=0.14)
+        overdue = await running.detect_until(lambda result: result.sequence) and await running.detect_frame(age_s=0.16)
     assert [result.sequence for result in (repeated, stale, overdue)] == [None] * 3
     assert (repeated.reason, stale.reason) == (Reason.REPEATED_FRAME,) * 2
 

@@ -20,8 +20,8 @@ async def test_failed_gradient_raises_nothing_and_sends_no_update(error):
         return "update"
 
     messages = []
-    machine = types.SimpleNamespace(training_frames=["frame"], send_message=messages.append)
-    work = ModelWork(machine, None, Camera(view=CameraView(fps=1, warp_secret=None)), run_update)
+    processor = types.SimpleNamespace(training_frames=["frame"])
+    work = ModelWork(processor, None, Camera(view=CameraView(fps=1, warp_secret=None)), messages.append, run_update)
     work.handle_message(ComputeUpdate(None, None, 0))
     await asyncio.gather(*work.tasks)
     assert messages == ([] if error else [UpdateComputed(0, "update")])

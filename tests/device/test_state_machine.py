@@ -3,7 +3,6 @@
 import collections
 import itertools
 import math
-from unittest import mock
 
 import msgspec
 import numpy as np
@@ -14,26 +13,31 @@ from hypothesis.stateful import RuleBasedStateMachine, initialize, precondition,
 
 from dpsplit.common.events import Event
 from dpsplit.detector.model import load_packaged_model
-from dpsplit.device import transitions
+from dpsplit.device import state_machine, transitions
 from dpsplit.device.budget import FIRST_GRANT_S, STEADY_AGE_S
 from dpsplit.device.edge_session import MAX_UNSERVED_S
-from dpsplit.device.events import ReleaseCreated, StatusObserved
+from dpsplit.device.events import ReleaseCreated
 from dpsplit.device.frames import Reason
-from dpsplit.device.link_messages import StartTicks
-from dpsplit.device.link_process import _LinkProcess
-from dpsplit.device.offload_queue import RELEASE_OFFSET_S, REPLY_TIMEOUT_S
+from dpsplit.device.offload_queue import REPLY_TIMEOUT_S
 from dpsplit.device.session_pair import MAX_TRANSMISSION_COUNT
 from dpsplit.device.state_machine import DeviceStateMachine
-from dpsplit.device.ticker import Ticker
 from dpsplit.privacy.guarantees import compute_limits
-from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.privacy.levels import MAX_CELL_COUNT
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.protocol.budget_messages import MAX_GRANT_S, MIN_LEASE_S, ReserveBudgetResponse
-from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, ReplyHeader, RequestHeader, Status
+from dpsplit.protocol.datagrams import (
+    REPLY_STRUCT,
+    REQUEST_STRUCT,
+    TIMESTAMP_MODULUS,
+    Kind,
+    ReplyHeader,
+    RequestHeader,
+    Status,
+)
 from dpsplit.protocol.signatures import Signed
 
 FPS = 15
+WAIT_S = 0.015  # from a capture to its release
 LIMITS = compute_limits(get_profile("balanced"), fps=FPS)
 LAYOUT = load_packaged_model().spec.layout
 MODEL = transitions.ModelLoaded(1, bytes(32), LAYOUT)
@@ -50,8 +54,6 @@ def describe_public_part(action):
     if isinstance(action, transitions.SendDatagram):
         header, body = parse_datagram(action)
         return header, len(body) if header.kind == Kind.RELEASE else body
-    if isinstance(action, transitions.DeliverResult):  # the link process waits for the last served release's frame
-        return action.tick_number, action.is_served and (action.incarnation, action.sequence)
     return type(action) if isinstance(action, Event) else action
 
 
@@ -61,8 +63,8 @@ class World:
     Both get the same payloads, since a later cost may depend on an earlier release.
     """
 
-    def __init__(self, *, is_recorded=False, capture_lead_s=0):
-        self.now_s, self.is_recorded, self.capture_lead_s = 1000.0, is_recorded, capture_lead_s
+    def __init__(self, *, is_recorded=False):
+        self.now_s, self.is_recorded = 1000.0, is_recorded
         self.incarnation = self.session_number = self.frame_limit = self.frame_index = 0
         self.granted_totals = collections.Counter()
         self.payloads, self.frame_costs = {}, {}
@@ -70,12 +72,9 @@ class World:
 
     def restart_process(self):
         self.machine, self.twin = (
-            DeviceStateMachine(
-                MODEL, LIMITS, is_recorded=self.is_recorded, now_s=self.now_s, capture_lead_s=self.capture_lead_s
-            )
-            for _ in range(2)
+            DeviceStateMachine(MODEL, LIMITS, is_recorded=self.is_recorded, now_s=self.now_s) for _ in range(2)
         )
-        self.ticks, self.orders, self.outcomes, self.requests, self.actions = [], [], [], [], []
+        self.slots, self.outcomes, self.requests, self.actions = [], [], [], []
         self.releases, self.transmission_counts, self.answers = {}, collections.Counter(), set()
         self.lease_ends_at_s, self.session_numbers, self.counting_sessions = -math.inf, set(), {}
 
@@ -105,13 +104,16 @@ class World:
         self.session_numbers.add(self.session_number)
         self.give_input(transitions.SessionOpened(self.session_number, is_standby))
 
-    def capture_frame(self, *, age_s=0.0, is_encoded=True):
+    def capture_frame(self, *, age_s=0.0, is_encoded=True, **options):
         timestamp_s = self.frame_index / FPS if self.is_recorded else self.now_s
-        self.ticks.append(transitions.FrameDue(self.frame_index, timestamp_s, self.now_s - age_s))
+        captured_at_s, cells = self.now_s - age_s, CLEAN_CELLS if is_encoded else None
+        self.slots.append(
+            transitions.SlotDue(
+                self.frame_index, timestamp_s, captured_at_s, captured_at_s + WAIT_S, lambda *_: cells, **options
+            )
+        )
         self.frame_index += 1
-        self.give_input(self.ticks[-1])
-        if is_encoded:
-            self.give_input(transitions.FrameEncoded(self.orders[-1].tick_number, CLEAN_CELLS))
+        self.give_input(self.slots[-1])
 
     def answer_request(self, request, status=Status.OK, body=b"\0"):
         session_number, header, _ = request
@@ -128,7 +130,8 @@ class World:
             self.give_input(transitions.TimerExpired())
             assert self.machine.timer_s > self.now_s, "the expired timer is still due"
         self.now_s = end_s
-        assert all(self.now_s < tick.captured_at_s + REPLY_TIMEOUT_S for tick in self.ticks[len(self.outcomes) :][:1])
+        for slot in self.slots[len(self.outcomes) :][:1]:
+            assert self.now_s < slot.captured_at_s + REPLY_TIMEOUT_S + slot.grace_s
 
     def run_frames(self, count, *, status=Status.OK, round_trip_s=0.0, **options):
         """Answer each heartbeat, and each release with `status` unless that is None."""
@@ -153,21 +156,21 @@ class World:
 
     def give_input(self, event, clock_error_s=0.0):
         actions = self.machine.handle_input(event, self.now_s + clock_error_s)
-        if isinstance(event, transitions.FrameEncoded):
-            self.twin.handle_input(transitions.FrameEncoded(event.tick_number, None), self.now_s)
-            assert all(isinstance(action, ReleaseCreated) for action in actions)
-        else:
+        if isinstance(event, transitions.SlotDue):
+            event = msgspec.structs.replace(event, get_cells=lambda *_: None)
+        create_release = state_machine.create_release
+        state_machine.create_release = lambda *_, **__: self.machine.latest_slot.release
+        try:
             twin_actions = self.twin.handle_input(event, self.now_s + clock_error_s)
-            assert list(map(describe_public_part, actions)) == list(map(describe_public_part, twin_actions))
+        finally:
+            state_machine.create_release = create_release
+        assert list(map(describe_public_part, actions)) == list(map(describe_public_part, twin_actions))
         assert self.machine.timer_s == self.twin.timer_s
-        for tick, twin_tick in zip(self.machine._status_ticks, self.twin._status_ticks, strict=True):
-            twin_tick.release = tick.release
         self.actions += actions
         for action in actions:
             match action:
-                case transitions.EncodeFrame():
-                    self.check_order(action)
                 case ReleaseCreated():
+                    self.check_cost(action.release.cost)
                     assert self.releases.setdefault(action.sequence, action) is action
                 case transitions.SendDatagram():
                     self.check_datagram(action.session_number, *parse_datagram(action))
@@ -176,16 +179,14 @@ class World:
                 case transitions.CloseSession():
                     self.session_numbers.remove(action.session_number)
 
-    def check_order(self, order):
-        self.orders.append(order)
-        if cost := order.release_cost:
-            tick = self.ticks[-1]
-            assert tick.frame_index not in self.frame_costs
-            assert cost <= LIMITS.cap and self.now_s < self.lease_ends_at_s
-            self.frame_costs[tick.frame_index] = tick.timestamp_s, cost
-            timestamps_s, costs = zip(*reversed(self.frame_costs.values()), strict=True)
-            for timestamp_s, total in zip(timestamps_s, itertools.accumulate(costs), strict=True):
-                assert total <= LIMITS.burst + LIMITS.rate_per_s * (tick.timestamp_s - timestamp_s) + 1
+    def check_cost(self, cost):
+        slot = self.slots[-1]
+        assert slot.frame_index not in self.frame_costs
+        assert cost <= LIMITS.cap and self.now_s < self.lease_ends_at_s
+        self.frame_costs[slot.frame_index] = slot.timestamp_s, cost
+        timestamps_s, costs = zip(*reversed(self.frame_costs.values()), strict=True)
+        for timestamp_s, total in zip(timestamps_s, itertools.accumulate(costs), strict=True):
+            assert total <= LIMITS.burst + LIMITS.rate_per_s * (slot.timestamp_s - timestamp_s) + 1
 
     def check_datagram(self, session_number, header, body):
         assert session_number in self.session_numbers
@@ -204,14 +205,13 @@ class World:
             assert self.transmission_counts[header.sequence] <= MAX_TRANSMISSION_COUNT
 
     def check_outcome(self, outcome):
-        tick = self.ticks[len(self.outcomes)]
+        slot = self.slots[len(self.outcomes)]
         self.outcomes.append(outcome)
-        assert outcome.tick_number == len(self.outcomes)
+        assert outcome.frame_index == slot.frame_index
         assert (outcome.reason is None) != (outcome.reply is None)
         if outcome.reason is None:
             assert (outcome.sequence, outcome.reply) in self.answers
-            assert self.releases[outcome.sequence].frame_index == tick.frame_index
-            assert self.releases[outcome.sequence].clean_cells is not None
+            assert self.releases[outcome.sequence].frame_index == slot.frame_index
 
 
 class DeviceRules(RuleBasedStateMachine):
@@ -228,10 +228,6 @@ class DeviceRules(RuleBasedStateMachine):
     @rule(count=st.integers(1, 5), status=st.sampled_from([None, *Status]), round_trip_s=st.floats(0, 0.2))
     def run_frames(self, count, status, round_trip_s):
         self.world.run_frames(count, status=status, round_trip_s=round_trip_s)
-
-    @rule(age=st.integers(0, 3))
-    def encode_frame_late_or_again(self, age):
-        self.world.give_input(transitions.FrameEncoded(len(self.world.ticks) - age, -CLEAN_CELLS))
 
     @rule(duration_s=st.sampled_from([0.001, 0.02, 0.07, 0.5, 3]))
     def advance_clock(self, duration_s):
@@ -278,13 +274,13 @@ class DeviceRules(RuleBasedStateMachine):
     @rule(replayed_count=st.integers(0, 5), skips_reserved_frames=st.booleans())
     def restart_process(self, replayed_count, skips_reserved_frames):
         world, self.delayed_grants = self.world, []
-        replayed_ticks = world.ticks[max(0, len(world.ticks) - replayed_count) :]
+        replayed_slots = world.slots[max(0, len(world.slots) - replayed_count) :]
         world.now_s += 0.5
         world.restart_process()
         world.go_online()
-        for tick in replayed_ticks:
-            world.ticks.append(tick)
-            world.give_input(tick)
+        for slot in replayed_slots:
+            world.slots.append(slot)
+            world.give_input(slot)
         if skips_reserved_frames:
             world.frame_index = max(world.frame_index, world.frame_limit)
             world.give_input(transitions.FrameExpected(world.frame_index))
@@ -301,49 +297,42 @@ class DeviceRules(RuleBasedStateMachine):
     def teardown(self):
         if hasattr(self, "world"):
             self.world.advance_clock(1)
-            assert len(self.world.outcomes) == len(self.world.ticks)
+            assert len(self.world.outcomes) == len(self.world.slots)
 
 
 TestDeviceRules = DeviceRules.TestCase
 TestDeviceRules.settings = settings(settings.get_profile("seeded"), max_examples=150, stateful_step_count=60)
 
 
-def test_missed_tick_sends_a_charged_release_of_decoys_on_time_and_gives_a_local_result():
+def test_missed_slot_sends_a_charged_release_on_time():
     world = World().go_online()
     world.run_frames(3)
     world.capture_frame(is_encoded=False)
     request_count, spent_total = len(world.requests), world.requests[-1][1].cumulative_spend
-    world.advance_clock(RELEASE_OFFSET_S - 1e-6)
+    world.advance_clock(WAIT_S - 1e-6)
     assert len(world.requests) == request_count
     world.advance_clock(2e-6)
     header = world.requests[-1][1]
     assert header.cumulative_spend == spent_total + header.cost > spent_total
     assert world.releases[header.sequence].clean_cells is None
-    world.answer_request(world.requests[-1])
-    assert world.outcomes[-1].reason == Reason.DEVICE_OVERLOADED
 
 
-@pytest.mark.parametrize("is_encoded", [False, True])
-def test_wait_for_the_feed_at_the_end_of_a_run_shows_no_missed_tick(is_encoded):
+def test_release_states_the_time_until_the_deadline():
     world = World().go_online()
-    world.run_frames(3)
-    world.run_frames(1, is_encoded=is_encoded)
-    world.run_frames(3, status=Status.DEADLINE)
-    link = mock.Mock()
-    for outcome in world.outcomes:
-        _LinkProcess._send_message(link, outcome)
-    assert link._last_served_release == (1, 4)
+    world.now_s += 0.2
+    world.capture_frame(age_s=0.1)
+    assert world.requests[-1][1].remaining_ms == pytest.approx(1000 * (REPLY_TIMEOUT_S - 0.1), abs=1)
 
 
-def test_status_is_read_only_after_its_release_has_left():
+@pytest.mark.parametrize(("grace_s", "expected_reason"), [(0, Reason.TIMEOUT), (0.1, None)])
+def test_reply_after_the_predicted_deadline_needs_grace(grace_s, expected_reason):
     world = World().go_online()
-    for _ in range(2 * STATUS_INTERVAL):
-        world.capture_frame(age_s=-1)
-        world.now_s += 1 / FPS / 2
-    assert STATUS_INTERVAL in world.releases and not world.list_actions(StatusObserved)
-    world.advance_clock(1.1)
-    world.capture_frame()
-    assert world.list_actions(StatusObserved)[0].sequence == STATUS_INTERVAL
+    world.capture_frame(grace_s=grace_s)
+    world.advance_clock(WAIT_S + 1e-6)
+    request = world.requests[-1]
+    world.advance_clock(0.15)
+    world.answer_request(request)
+    assert world.outcomes[-1].reason == expected_reason
 
 
 @pytest.mark.parametrize("round_trip_s", [0.085, 0.115, 0.145, 0.4])
@@ -381,12 +370,11 @@ def test_no_frame_is_released_after_the_lease_until_it_is_renewed():
     assert [outcome.reason for outcome in world.outcomes[3:]] == [None] * FPS
 
 
-def test_training_frames_are_spread_over_their_duration_and_are_released_too():
+def test_training_frames_are_released_too():
     world = World().go_online()
     world.request_training_frames(0.9)
     world.run_frames(FPS)
-    assert [index for index, order in enumerate(world.orders) if order.is_training_frame] == [0, 4, 7, 11]
-    assert all(order.release_cost for order in world.orders)
+    assert not world.machine.training_times_s and len(world.releases) == FPS
 
 
 def test_edge_is_told_that_the_video_has_stopped():
@@ -412,15 +400,12 @@ def test_renewal_reserves_one_grant_beyond_the_releases_that_have_left(is_record
     assert world.reserve_budget().granted_total == sent_total + grant_s * FPS * LIMITS.cap
 
 
-@pytest.mark.parametrize("step_s", [21_600, -21_600])
-def test_header_follows_a_corrected_wall_clock_and_the_token_bucket_does_not(step_s):
-    world, ticker = World().go_online(), Ticker(None, wall_offset_s=50_000)
-    ticker.start_ticks(StartTicks(world.now_s, 1 / FPS, 0))
-    for offset_s in (0, 0.5, step_s, step_s):
-        ticker.observe_wall_offset(50_000 + offset_s)
-        world.ticks.append(ticker.take_tick(world.now_s))
-        world.give_input(world.ticks[-1])
+def test_clock_offset_changes_only_the_header():
+    world = World().go_online()
+    for clock_offset_s in (0, 0, -21_600, -21_600):
+        world.capture_frame(clock_offset_s=clock_offset_s)
         world.advance_clock(1 / FPS)
     times_ms = {header.sequence: header.timestamp_ms for _, header, _ in world.requests if header.kind == Kind.RELEASE}
-    assert np.diff(list(times_ms.values())) - 1000 / FPS == pytest.approx([0, 1000 * step_s, 0], abs=1)
-    assert np.diff([tick.timestamp_s for tick in world.ticks]) == pytest.approx(1 / FPS)
+    assert np.diff(list(times_ms.values())) % TIMESTAMP_MODULUS == pytest.approx(
+        [1000 / FPS, TIMESTAMP_MODULUS - 21_600_000 + 1000 / FPS, 1000 / FPS], abs=1
+    )

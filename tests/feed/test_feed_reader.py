@@ -75,12 +75,10 @@ async def test_a_device_opens_no_session_before_its_frames_are_forwarded():
     async def wait_forever(*_):
         await asyncio.Event().wait()
 
-    events, link = [], _LinkProcess.__new__(_LinkProcess)
-    link._feed = SimpleNamespace(start=start_feed, run=wait_forever)
-    link._driver = SimpleNamespace(run=run_driver, wait_until_online=wait_forever)
-    link._issue_ticks, link._writer = wait_forever, SimpleNamespace(send_message=None, flush_backlog=lambda: None)
-    link._runtime = SimpleNamespace(client=SimpleNamespace(close=lambda: asyncio.sleep(0)))
-    link._parent = SimpleNamespace(socket=SimpleNamespace(setblocking=lambda _: None))
-    async with run_in_background(link.run()):
+    events, link = [], _LinkProcess(None, None, noise_allowance_s=0)
+    driver = SimpleNamespace(run=run_driver, wait_until_online=wait_forever)
+    link._runners[0] = SimpleNamespace(driver=driver, wait_until_finished=wait_forever)
+    runtime = SimpleNamespace(client=SimpleNamespace(close=lambda: asyncio.sleep(0)))
+    async with run_in_background(link._run_camera(0, runtime, SimpleNamespace(start=start_feed, run=wait_forever))):
         await wait_until(lambda: "offloading" in events)
     assert events == ["watched", "offloading"]

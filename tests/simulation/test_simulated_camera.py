@@ -4,11 +4,10 @@ import time
 import numpy as np
 import pytest
 
-from dpsplit.device.offload_queue import RELEASE_OFFSET_S
+from dpsplit.device.device import RELEASE_WAIT_S
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.frame_bank import CameraKind, build_frame_bank
-from dpsplit.simulation.history import CAPTURE_LEAD_S
 from dpsplit.simulation.monitor import follow_idle_time
 from dpsplit.simulation.scenario import NetworkSettings
 from dpsplit.simulation.simulated_camera import LoadShedder, SimulatedCamera
@@ -68,7 +67,7 @@ async def test_stalled_device_does_not_move_the_capture_schedule(tmp_path, shedd
     scene, recorder, frames = build_frame_bank([CameraKind()], seed=0, frame_count=40)[0], ListRecorder(), []
 
     def submit_frame(frame):
-        assert time.monotonic() >= frame.captured_at_s - CAPTURE_LEAD_S - 1e-6
+        assert time.monotonic() >= frame.captured_at_s - 1e-6
         frames.append(frame)
         if len(frames) == 1:
             time.sleep(1)
@@ -87,7 +86,7 @@ async def test_precomputed_frame_is_submitted_no_earlier_than_its_release_and_sk
     scene, recorder, indexes = build_frame_bank([CameraKind()], seed=0, frame_count=2)[0], ListRecorder(), []
 
     def submit_frame(frame):
-        assert time.monotonic() >= frame.captured_at_s + RELEASE_OFFSET_S - 1e-6
+        assert time.monotonic() >= frame.captured_at_s + RELEASE_WAIT_S - 1e-6
         indexes.append(frame.index)
         if len(indexes) == 1:
             time.sleep(0.6)

@@ -17,9 +17,9 @@ from msgspec.structs import replace
 from dpsplit.accountant import ledger
 from dpsplit.common.errors import UnavailableError
 from dpsplit.configuration.endpoints import EdgeEndpoint
+from dpsplit.device.device import RELEASE_WAIT_S
 from dpsplit.device.events import CostChosen, ModelActivated, ReleaseCreated, ScoresObserved, StatusObserved
 from dpsplit.device.frames import DetectionResult, Frame, Reason
-from dpsplit.device.offload_queue import RELEASE_OFFSET_S
 from dpsplit.privacy.controller import NoiseController
 from dpsplit.privacy.emission import Observation, select_cells
 from dpsplit.privacy.guarantees import compute_limits
@@ -44,7 +44,7 @@ from dpsplit.protocol.signatures import Signed
 from dpsplit.scenes.clips import SceneSettings, render_clip
 from dpsplit.simulation import recorder, recorder_network
 from dpsplit.simulation.final_read import FinalState, StoredVersion, write_final_state
-from dpsplit.simulation.history import CAPTURE_LEAD_S, DeviceRecord, FaultRecord, RunRecord, write_run_record
+from dpsplit.simulation.history import DeviceRecord, FaultRecord, RunRecord, write_run_record
 from dpsplit.transport.network import Network
 
 APPROVAL_KEY = Ed25519PrivateKey.generate()
@@ -207,13 +207,12 @@ class ScriptedDevice(ScriptedProcess):
             self.script.time_s,
             get_clip().frames[0],
             get_clip().labels[0],
-            age_s=CAPTURE_LEAD_S,
         )
         self.recorder.record_capture(frame)
         return frame
 
     def deliver_result(self, frame, *, reason=None, reply=None):
-        latency_ms = (self.script.time_s - frame.deadline_start_s) * 1000
+        latency_ms = (self.script.time_s - frame.captured_at_s) * 1000
         boxes = np.column_stack([frame.labels[:, 1:], np.ones(len(frame.labels)), frame.labels[:, 0]])
         fields = (self.version.version, self.version.digest, latency_ms, boxes, self.sequence, reply)
         source = "offloaded" if reply else "local"
@@ -233,7 +232,7 @@ class ScriptedDevice(ScriptedProcess):
         if defect in reasons:
             return self.deliver_result(frame, reason=reasons[defect])
         header, payload = self._create_release(frame, self._choose_cost(frame, defect), defect)
-        self.script.time_s += 0.001 if defect == "early send" else RELEASE_OFFSET_S
+        self.script.time_s += 0.001 if defect == "early send" else RELEASE_WAIT_S
         header = {
             "understated cost": header._replace(cost=1),
             "other model": header._replace(digest_prefix=7),
@@ -248,7 +247,7 @@ class ScriptedDevice(ScriptedProcess):
             self.channel.send_message(
                 REQUEST_STRUCT.pack(*RequestHeader(Kind.HEARTBEAT, 2)) + OBSERVATION.candidates[0].tobytes()
             )
-        delays_s = {"late reply": 0.2, "reply 155 ms after the capture": 0.155 - CAPTURE_LEAD_S - RELEASE_OFFSET_S}
+        delays_s = {"late reply": 0.2, "reply 155 ms after the capture": 0.155 - RELEASE_WAIT_S}
         self.script.time_s += delays_s.get(defect, 0.01)
         return self._answer_release(frame, defect)
 

@@ -18,6 +18,7 @@ import uvloop
 from dpsplit.api import Detector
 from dpsplit.camera.calibration import Calibration
 from dpsplit.camera.video import SourceFrame, VideoSource, probe_source
+from dpsplit.camera.video_schedule import LiveSchedule
 from dpsplit.common.child_process import ParentConnection
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.detector.frames import INPUT_SCALE, Pixels
@@ -67,10 +68,22 @@ class _LiveJob(_FileJob):
     def read_frames(self, fps: float | None, stop: threading.Event) -> Generator[SourceFrame]:
         """Decode the recording in real time, as that of a network camera is."""
         start_s = time.monotonic()
+        schedule = LiveSchedule(self.properties.fps)
+        schedule.start_connection(start_s)
         with av.open(self.source.address) as container:
             for index, frame in enumerate(container.decode(video=0)):
                 image = frame.to_ndarray(format="rgb24", threads=1).astype("uint8", copy=False)
-                yield SourceFrame(index, time.time(), index / self.properties.fps, image, self.properties.letterbox)
+                time_s = index / self.properties.fps
+                if schedule.admit_frame(time_s, time.monotonic(), arrived_at_s=start_s + time_s) is not None:
+                    yield SourceFrame(
+                        index,
+                        time.time(),
+                        schedule.source_time_s,
+                        image,
+                        self.properties.letterbox,
+                        arrived_at_s=start_s + time_s,
+                        assignment=schedule.assignment,
+                    )
                 if stop.wait(start_s + (index + 1) / self.properties.fps - time.monotonic()):
                     return
 
@@ -81,7 +94,7 @@ def run_camera(parent: ParentConnection, camera: SecretCamera) -> dict[int, Tick
     frame_numbers = iter(range(len(camera.secret_bits)))
 
     def record_result(result: DetectionResult) -> None:
-        frame_number = next(frame_numbers)
+        frame_number = next(frame_numbers) if camera.kind == "api" else result.frame_index
         if result.sequence is not None:
             records[result.sequence] = TickRecord(frame_number, result.reason == Reason.DEVICE_OVERLOADED)
 

@@ -21,7 +21,9 @@ _logger = logging.getLogger(__name__)
 
 def read_live_frames(source: VideoSource, fps: float, stop: threading.Event) -> Iterator[SourceFrame]:
     """Return if `stop` is set, or at the end of a recording whose duration the server has stated."""
-    schedule = LiveSchedule(fps, source.max_fps, has_min_interval=source.has_min_interval)
+    schedule = LiveSchedule(
+        fps, source.max_fps, has_min_interval=source.has_min_interval, can_raise_rate=source.can_raise_rate
+    )
     backoff = ReconnectionBackoff()
     recording_end = _RecordingEnd(source)
     with contextlib.closing(StreamRepetitions(source)) as repetitions:
@@ -40,7 +42,7 @@ def read_live_frames(source: VideoSource, fps: float, stop: threading.Event) -> 
                 if stop.is_set():
                     return
                 if isinstance(error, BacklogError) and source.on_backlog:
-                    source.on_backlog()
+                    source.on_backlog(schedule.hold_slots())
                 delay_s = backoff.record_failure(error)
             stop.wait(delay_s)
 
@@ -54,7 +56,7 @@ def _schedule_frames(
     for live in connection.read_pictures():
         is_repeated = repetitions.record_picture(live)
         schedule.add_idle_time(live.idle_s)
-        frame_index = schedule.admit_frame(live.time_s, time.monotonic(), held_s=live.held_s)
+        frame_index = schedule.admit_frame(live.time_s, time.monotonic(), arrived_at_s=live.arrived_at_s)
         if frame_index is not None:
             yield SourceFrame(
                 frame_index,
@@ -64,11 +66,9 @@ def _schedule_frames(
                 live.picture.letterbox,
                 is_repeated=is_repeated,
                 fps=schedule.fps,
-                arrived_at_s=min(live.arrived_at_s + live.held_s, schedule.arrived_at_s),
-                clock_ratio=schedule.clock.sustained_ratio,
-                held_s=live.held_s,
+                arrived_at_s=live.arrived_at_s,
+                assignment=schedule.assignment._replace(is_reordered=live.is_reordered),
                 picture=live.picture,
-                is_reordered=live.is_reordered,
             )
 
 

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Literal, NamedTuple
 
 from dpsplit.camera.picture import Picture
+from dpsplit.camera.video_schedule import SlotAssignment
 from dpsplit.common.errors import DpsplitError, InvalidInputError, UnavailableError
 from dpsplit.detector.frames import Letterbox, Pixels
 
@@ -44,7 +45,8 @@ class VideoSource:
     max_fps: float = 0  # up to which the rate follows a live source that becomes faster
     has_min_interval: bool = False  # see `LiveSchedule`
     may_loop: bool = True  # if False, a file's segment is repeated also under new timestamps
-    on_backlog: Callable[[], object] | None = None  # called in the reading thread, before it reconnects
+    on_backlog: Callable[[SlotAssignment], object] | None = None  # called in the reading thread, before it reconnects
+    can_raise_rate: Callable[[], bool] = lambda: True  # see `LiveSchedule`
 
     @property
     def is_live(self) -> bool:
@@ -64,11 +66,9 @@ class SourceFrame(NamedTuple):
     letterbox: Letterbox
     is_repeated: bool = False  # an earlier connection or segment has delivered it; this derives from pixels
     fps: float = 0  # the present rate of a live source's schedule
-    arrived_at_s: float = math.inf  # of a live frame, on `time.monotonic`, before its decoding and any backlog
-    clock_ratio: float = 1  # see `SourceClock`
-    held_s: float = 0  # before `arrived_at_s`, while the decoder waited for later frames
+    arrived_at_s: float = math.inf  # of a live frame's first byte, on `time.monotonic`
+    assignment: SlotAssignment | None = None  # of a live frame
     picture: Picture | None = None  # the decoder's output, from which `image` derives
-    is_reordered: bool = False  # a live stream has B-frames, so its frames wait in the decoder
 
 
 class VideoProperties(NamedTuple):

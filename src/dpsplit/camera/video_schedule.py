@@ -1,8 +1,14 @@
-"""Which frames of a source are used. Decisions read timestamps and the clock, never pixels."""
+"""Which frames of a source are used. Decisions read timestamps and the clock, never pixels.
 
+A live source's *slots* are its predicted timestamps, planned some seconds ahead from the earlier timestamps alone.
+Arrival times depend on the frames' sizes, so they only give `SlotAssignment.offset_s`.
+"""
+
+import collections
+import itertools
 import math
 import statistics
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -15,6 +21,18 @@ STALL_TIMEOUT_S = 5.0
 # A server may begin a connection with cached frames, which an earlier connection or run has already released.
 WARM_UP_S = 1.0
 _MAX_BACKLOG_S = 2.0
+# Slots are planned this far ahead, which exceeds any backlog, so the time of their planning does not show.
+_PLAN_LEAD_S = 2.5
+_MIN_PLAN_LEAD_COUNT = 3  # intervals
+_BACKLOG_PLAN_LEAD_S = 30.0  # covers a reconnection and the wait for its keyframe
+_FIT_INTERVAL_S = 0.5
+_SHORT_FIT_S = 1.5  # shows a change of the rate
+_MIN_SHORT_FIT_COUNT = 7  # timestamps
+_MAX_FIT_COUNT = 300
+_MAX_FIT_DEVIATIONS = 4  # of the short fit's interval from the long fit's; above them, the rate has changed
+_MIN_GAP_FACTOR = 1.7  # an interval of this many usual ones has lost a frame
+_JITTER_TOLERANCE_FACTOR = 2.5  # times the timestamps' deviation
+_ARRIVAL_WINDOW_S = 1.0
 _CLOCK_WINDOW_S, _MIN_CLOCK_SAMPLE_COUNT = 3.0, 8  # real seconds
 # The delay may grow this much faster than the clock's measured drift, and by the drift of any oscillator.
 _DRIFT_MARGIN_FACTOR, _MIN_DRIFT = 1.1, 0.001
@@ -41,6 +59,138 @@ class FramePlan(NamedTuple):
 
     frame_indexes: NDArray[np.int64]
     timestamps_s: NDArray[np.float64]
+
+
+class Slot(NamedTuple):
+    number: int
+    time_s: float  # on the source's time axis
+    tolerance_s: float  # by which the timestamp of its frame may differ
+
+
+class SlotAssignment(NamedTuple):
+    """Where a live frame stands in its source's schedule."""
+
+    slot: Slot | None  # None until the plan has followed a rise of the frame rate
+    planned_slots: tuple[Slot, ...]  # `slot`, and all later ones
+    offset_s: float  # from a timestamp to the earliest arrival of its frame; it depends on pixels
+    is_reordered: bool = False  # the source sends frames out of order
+
+
+class _Fit(NamedTuple):
+    """The timestamps are `origin_s` plus multiples of `interval_s`."""
+
+    origin_s: float
+    interval_s: float
+    deviation_s: float = 0.0  # of a timestamp
+    interval_error_s: float = 0.0
+
+
+def _fit_timestamps(times_s: NDArray[np.float64]) -> _Fit:
+    """Fit a line to at least two rising timestamps. A lost frame leaves a gap, unless the frames come in bursts."""
+    intervals_s = np.diff(times_s)
+    usual_s = intervals_s[intervals_s <= 3 * np.sort(intervals_s)[len(intervals_s) * 3 // 4]].mean()
+    ratios = intervals_s / usual_s
+    has_bursts = np.count_nonzero(ratios < 0.25) > len(ratios) / 4
+    indexes = np.append(0, np.cumsum(np.where((ratios > _MIN_GAP_FACTOR) & (not has_bursts), ratios.round(), 1)))
+    centered_indexes = indexes - indexes.mean()
+    centered_times_s = times_s - times_s.mean()
+    index_spread = centered_indexes @ centered_indexes
+    interval_s = float(centered_indexes @ centered_times_s / index_spread)
+    deviation_s = float(np.std(centered_times_s - interval_s * centered_indexes))
+    origin_s = float(times_s.mean() + interval_s * centered_indexes[-1])
+    return _Fit(origin_s, interval_s, deviation_s, deviation_s / math.sqrt(index_spread))
+
+
+class _SlotPlan:
+    """Predicts timestamps from earlier ones, and gives a slot to at most one per `period_s` on average."""
+
+    def __init__(self, period_s: float, *, has_min_interval: bool) -> None:
+        self.period_s = period_s
+        self._has_min_interval = has_min_interval
+        self._times_s: collections.deque[float] = collections.deque(maxlen=_MAX_FIT_COUNT)
+        self._fit = _Fit(0, period_s)
+        self._fitted_at_s = -math.inf
+        self.slots: collections.deque[Slot] = collections.deque()  # that no frame has taken or passed
+        self.last_slot = Slot(-1, -math.inf, 0)
+        self._due_s = -math.inf  # the next slot's time, if the source had a frame at every time
+
+    def start_connection(self) -> None:
+        self._times_s.clear()
+        self._fitted_at_s = -math.inf
+
+    def shift_timestamps(self, shift_s: float) -> None:
+        """Move the connection's timestamps onto the schedule's time axis."""
+        self._times_s = collections.deque((time_s + shift_s for time_s in self._times_s), _MAX_FIT_COUNT)
+
+    def add_timestamp(self, time_s: float) -> None:
+        self._times_s.append(time_s)
+
+    def snap_timestamp(self, time_s: float) -> float:
+        """Return the predicted timestamp that is nearest to `time_s`."""
+        origin_s, interval_s, _, _ = self._fit
+        return origin_s + round((time_s - origin_s) / interval_s) * interval_s
+
+    def extend_plan(self, lead_s: float) -> None:
+        """Plan the slots from the latest timestamp until `lead_s` after it."""
+        time_s = self._times_s[-1]
+        if time_s >= self._fitted_at_s + _FIT_INTERVAL_S:
+            self._fitted_at_s = time_s
+            self._fit = self._fit_grid()
+        origin_s, interval_s, deviation_s, _ = self._fit
+        is_decimated = interval_s * _RATE_TOLERANCE < self.period_s
+        tolerance_s = max(interval_s / 2, 0 if is_decimated else _JITTER_TOLERANCE_FACTOR * deviation_s)
+        end_s = time_s + max(lead_s, _MIN_PLAN_LEAD_COUNT * max(interval_s, self.period_s))
+        self._due_s = max(self._due_s, time_s - interval_s / 4)
+        while self.last_slot.time_s < end_s:
+            min_gap_s = self.period_s * (1 - _ROUNDING_TOLERANCE) if self._has_min_interval else interval_s / 2
+            earliest_s = max(self._due_s - interval_s / 4, self.last_slot.time_s + min_gap_s)
+            slot_s = origin_s + math.ceil((earliest_s - origin_s) / interval_s) * interval_s
+            self.last_slot = Slot(self.last_slot.number + 1, slot_s, tolerance_s)
+            self.slots.append(self.last_slot)
+            self._due_s = max(self._due_s, slot_s - max(interval_s, self.period_s)) + self.period_s
+
+    def take_slot(self, time_s: float) -> Slot | None:
+        slots = self.slots
+        while slots[0].time_s + slots[0].tolerance_s < time_s:
+            slots.popleft()
+        return slots.popleft() if slots[0].time_s - slots[0].tolerance_s <= time_s else None
+
+    def _fit_grid(self) -> _Fit:
+        times_s = np.array(self._times_s)
+        if len(times_s) < 3:
+            return _Fit(times_s[-1], self._fit.interval_s)
+        short_count = max(_MIN_SHORT_FIT_COUNT, int(np.sum(times_s > times_s[-1] - _SHORT_FIT_S)))
+        short_fit = _fit_timestamps(times_s[-short_count:])
+        long_fit = _fit_timestamps(times_s)
+        max_error_s = _MAX_FIT_DEVIATIONS * short_fit.interval_error_s + _ROUNDING_TOLERANCE * short_fit.interval_s
+        is_steady = abs(long_fit.interval_s - short_fit.interval_s) <= max_error_s
+        if is_steady and long_fit.deviation_s <= _MAX_FIT_DEVIATIONS * short_fit.deviation_s + _TIMESTAMP_TOLERANCE_S:
+            return long_fit
+        self._times_s = collections.deque(times_s[-short_count:].tolist(), _MAX_FIT_COUNT)
+        return short_fit
+
+
+class _ArrivalEnvelope:
+    """Follows the least delay of the frames behind their timestamps, which a late frame does not change."""
+
+    def __init__(self) -> None:
+        self._minima: collections.deque[tuple[float, float]] = collections.deque(maxlen=5)  # delay and time, by window
+        self._window_end_s = -math.inf
+        self._drift = 0.0  # of a slow clock; the minimum itself follows a fast one
+
+    def observe_delay(self, time_s: float, delay_s: float) -> float:
+        """Return the least delay that a frame with the timestamp `time_s` could have had."""
+        minima = self._minima
+        if time_s < self._window_end_s:
+            minima[-1] = min(minima[-1], (delay_s, time_s))
+        else:
+            drifts = [
+                (later[0] - earlier[0]) / (later[1] - earlier[1]) for earlier, later in itertools.pairwise(minima)
+            ]
+            self._drift = max(0, min(drifts[-3:])) if len(drifts) > 1 else 0
+            self._window_end_s = time_s + _ARRIVAL_WINDOW_S
+            minima.append((delay_s, time_s))
+        return min(each_s + self._drift * (time_s - at_s) for each_s, at_s in list(minima)[-3:])
 
 
 class _PeriodGrid:
@@ -130,7 +280,7 @@ def count_absent_frames(frame_times_s: Sequence[float | None], fps: float) -> ND
     return np.cumsum(np.where(gaps_s > _MIN_GAP_S, np.ceil(np.minimum(gaps_s * fps, 2**32)), 0), dtype=np.int64)
 
 
-class SourceClock:
+class BacklogMonitor:
     """Tells the delay of a camera whose clock is slow from a backlog.
 
     A slow clock lengthens all intervals between frames alike. A slow link delays mostly the large frames, which a
@@ -139,19 +289,12 @@ class SourceClock:
 
     def __init__(self) -> None:
         self.ratio = 1.0  # real seconds per second of the timestamps
-        self._confirmed_ratio = 1.0
         self._is_trusted = True
         self.start_connection()
-
-    @property
-    def sustained_ratio(self) -> float:
-        """The `ratio` of two successive windows. A decoder's backlog does not lower it."""
-        return max(1, self._confirmed_ratio) if self._is_trusted else 1
 
     def start_connection(self) -> None:
         self._intervals_s: list[tuple[float, float]] = []
         self._window_s = self._real_window_s = self._drift_s = self._max_drift_s = self._lag_s = 0.0
-        self._span_s = self._real_span_s = 0.0  # since the arrival of a frame for which the decoder had waited
         self._report = -math.inf, math.inf, 0.0  # the latest one's time and delay, and the drift at its arrival
         self._report_lags_s: list[float] = []  # added by each of the successive reports that lagged as the frames did
 
@@ -184,61 +327,64 @@ class SourceClock:
         if is_due and len(self._intervals_s) >= _MIN_CLOCK_SAMPLE_COUNT:
             median = statistics.median(real_s / source_s for source_s, real_s in self._intervals_s)
             mean = sum(real_s for _, real_s in self._intervals_s) / self._window_s
-            ratio = max(1, mean if median > _MIN_MEDIAN_FRACTION * mean else median) if self._is_trusted else 1
-            self.ratio, self._confirmed_ratio = ratio, max(self._confirmed_ratio, min(self.ratio, ratio))
+            self.ratio = max(1, mean if median > _MIN_MEDIAN_FRACTION * mean else median) if self._is_trusted else 1
             self._intervals_s, self._window_s, self._real_window_s = [], 0.0, 0.0
-        self._lower_confirmed_ratio(source_interval_s, interval_s, idle_s)
         return lag_s
-
-    def _lower_confirmed_ratio(self, source_interval_s: float, interval_s: float, idle_s: float) -> None:
-        """Only two frames for which the decoder has waited show that the source has become faster."""
-        self._span_s += source_interval_s
-        if idle_s > _MIN_IDLE_S and self._real_span_s + idle_s >= _CLOCK_WINDOW_S:
-            self._confirmed_ratio = min(self._confirmed_ratio, (self._real_span_s + idle_s) / self._span_s)
-            self._span_s, self._real_span_s = 0.0, -idle_s
-        self._real_span_s += interval_s
 
 
 class LiveSchedule:
-    """Passes the first frame of each period of `fps` on the source's own time axis, whatever the link's delay does.
+    """Passes the frames that have a slot, at most `fps` per second of the source, whatever the link's delay does.
 
-    Frame indexes count those periods. They start at the monotonic clock's count, and rise across connections.
-    `fps` rises up to `max_fps` if the source becomes faster, as that of a camera does at dawn.
-    With `has_min_interval`, a frame also needs a whole period since the previous one that passed.
+    Frame indexes count the periods of `fps`. They start at the monotonic clock's count, and rise across connections.
+    `fps` rises up to `max_fps` if the source becomes faster, as that of a camera does at dawn, once `can_raise_rate`
+    agrees. With `has_min_interval`, a slot also needs a whole period since the previous one.
     """
 
-    def __init__(self, fps: float, max_fps: float = 0, *, has_min_interval: bool = False) -> None:
-        self.fps, self._max_fps, self._has_min_interval = fps, max_fps, has_min_interval
+    def __init__(
+        self,
+        fps: float,
+        max_fps: float = 0,
+        *,
+        has_min_interval: bool = False,
+        can_raise_rate: Callable[[], bool] = lambda: True,
+    ) -> None:
+        self.fps = fps
+        self._max_fps = max_fps
+        self._can_raise_rate = can_raise_rate
+        self._plan = _SlotPlan(1 / fps, has_min_interval=has_min_interval)
         self._frame_index = -1
-        self.source_time_s = 0.0  # of the latest frame that passed
-        self.clock = SourceClock()
+        # Both are of the latest frame that passed.
+        self.source_time_s = 0.0
+        self.assignment = SlotAssignment(None, (), 0)
+        self.clock = BacklogMonitor()
         self.start_connection(0)
 
     def start_connection(self, now_s: float) -> None:
         self.clock.start_connection()
+        self._plan.start_connection()
+        self._envelope = _ArrivalEnvelope()
         self._ready_at_s = now_s + WARM_UP_S
         self._advanced_at_s = now_s
         self._latest_time_s = -math.inf
-        self._min_delay_s = math.inf
         self._idle_s = 0.0
-        self._window_start_s, self._window_frame_count, self._was_faster = -math.inf, 0, False
-        self._index_offset: float | None = None
-        self._grid = _PeriodGrid()
-
-    @property
-    def arrived_at_s(self) -> float:
-        """The time at which the latest frame would have been decoded without a backlog."""
-        return self._latest_time_s + self._min_delay_s
+        self._window_start_s = -math.inf
+        self._window_frame_count = 0
+        self._was_faster = False
+        self._faster_fps: float | None = None
+        self._axis_offset_s: float | None = None  # from the connection's timestamps to the schedule's time axis
 
     def add_idle_time(self, duration_s: float) -> None:
         """Count time in which the decoder waited for data. A delay that grows in that time is not the decoder's."""
         self._idle_s += duration_s
 
-    def admit_frame(self, time_s: float | None, now_s: float, *, held_s: float = 0) -> int | None:
-        """Return the index of a frame decoded at `now_s`, or None to skip it. UnavailableError ends the connection.
+    def hold_slots(self) -> SlotAssignment:
+        """Plan far ahead after a backlog. A pause of the slots would show a gap whose cause is in the pixels."""
+        if self._axis_offset_s is not None:
+            self._plan.extend_plan(_BACKLOG_PLAN_LEAD_S)
+        return SlotAssignment(None, tuple(self._plan.slots), self.assignment.offset_s)
 
-        The frame has waited `held_s` for later ones, as it does across a gap in the source. That time is no backlog.
-        """
+    def admit_frame(self, time_s: float | None, now_s: float, *, arrived_at_s: float | None = None) -> int | None:
+        """Return the index of a frame decoded at `now_s`, or None to skip it. UnavailableError ends the connection."""
         if time_s is None or time_s <= self._latest_time_s:
             if time_s is not None and time_s < self._latest_time_s - _MAX_REORDERING_S:
                 raise UnavailableError("the source's timestamps were reset")
@@ -248,31 +394,53 @@ class LiveSchedule:
         is_first_frame = self._latest_time_s == -math.inf
         intervals_s = time_s - self._latest_time_s, now_s - self._advanced_at_s
         lag_s = 0 if is_first_frame else self.clock.measure_lag_s(*intervals_s, idle_s=self._idle_s)
-        self._latest_time_s, self._advanced_at_s = time_s, now_s
-        self._min_delay_s, self._idle_s = min(self._min_delay_s + self._idle_s, now_s - time_s), 0.0
+        self._latest_time_s = time_s
+        self._advanced_at_s = now_s
+        self._idle_s = 0.0
+        delay_s = self._envelope.observe_delay(time_s, (now_s if arrived_at_s is None else arrived_at_s) - time_s)
+        self._plan.add_timestamp(time_s + (self._axis_offset_s or 0))
         if is_first_frame or now_s < self._ready_at_s:
             return None
-        if lag_s - held_s > _MAX_BACKLOG_S:
+        if lag_s > _MAX_BACKLOG_S:
             raise BacklogError(f"the source's frames arrive more than {_MAX_BACKLOG_S:g} s late")
         self._follow_rate(time_s)
-        if self._index_offset is None:
-            first_index = max(math.floor(max(now_s, self.source_time_s) * self.fps), self._frame_index + 1)
-            self._index_offset, self._grid = first_index + _PERIOD_PHASE - time_s * self.fps, _PeriodGrid()
-        frame_index = self._grid.locate_frame(self._index_offset + time_s * self.fps)
-        source_time_s = self._index_offset / self.fps + time_s
-        is_early = self._has_min_interval and (source_time_s - self.source_time_s) * self.fps < 1 - _ROUNDING_TOLERANCE
-        if frame_index <= self._frame_index or is_early:
+        if self._axis_offset_s is None:
+            self._axis_offset_s = self._join_axis(time_s + delay_s) - time_s
+            self._plan.shift_timestamps(self._axis_offset_s)
+        return self._assign_slot(time_s + self._axis_offset_s, delay_s - self._axis_offset_s)
+
+    def _join_axis(self, arrived_at_s: float) -> float:
+        """Return the time of a connection's first frame. It takes a planned slot, if the plan has not run out."""
+        time_s = max(arrived_at_s - self.assignment.offset_s, self.source_time_s + 1 / self.fps)
+        if time_s < self._plan.last_slot.time_s:
+            return self._plan.snap_timestamp(time_s)
+        return math.ceil(time_s * self.fps) / self.fps
+
+    def _assign_slot(self, time_s: float, offset_s: float) -> int | None:
+        plan = self._plan
+        plan.extend_plan(_PLAN_LEAD_S)
+        slot = plan.take_slot(time_s)
+        min_gap_s = min(time_s - self.source_time_s, plan.slots[0].time_s - time_s)
+        if slot is None and min_gap_s < plan.period_s - _TIMESTAMP_TOLERANCE_S / 4:
             return None
-        self._frame_index, self.source_time_s = frame_index, source_time_s
-        return frame_index
+        self._frame_index = max(self._frame_index + 1, math.floor(time_s * self.fps + _PERIOD_PHASE))
+        self.source_time_s = time_s
+        self.assignment = SlotAssignment(slot, (slot, *plan.slots) if slot else tuple(plan.slots), offset_s)
+        return self._frame_index
 
     def _follow_rate(self, time_s: float) -> None:
         """Take the rate of the second of two faster windows, since the first may hold the change."""
+        if self._faster_fps is not None and self._can_raise_rate():
+            self.fps = self._faster_fps
+            self._plan.period_s = 1 / self.fps
+            self._faster_fps = None
         self._window_frame_count += 1
-        if (duration_s := time_s - self._window_start_s) < _RATE_WINDOW_S:
+        duration_s = time_s - self._window_start_s
+        if duration_s < _RATE_WINDOW_S:
             return
         fps = min(round(self._window_frame_count / duration_s, 1), self._max_fps)
         is_faster = fps > _RATE_TOLERANCE * self.fps
-        if is_faster and self._was_faster:
-            self.fps, self._index_offset, is_faster = fps, None, False
-        self._window_start_s, self._window_frame_count, self._was_faster = time_s, 0, is_faster
+        self._faster_fps = fps if is_faster and self._was_faster else None
+        self._window_start_s = time_s
+        self._window_frame_count = 0
+        self._was_faster = is_faster

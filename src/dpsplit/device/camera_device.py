@@ -1,117 +1,136 @@
-"""A device behind a real camera. This process does the pixel work, and its link process talks to the servers."""
+"""A device behind a real camera. This process does the pixel work, and its link process talks to the servers.
+
+Data flows one way. The thread that holds a frame detects it at once, and the event loop passes its objects to the
+link, which takes what is there at each slot. The link's answers only decide the frame's result.
+"""
 
 import asyncio
-import collections
 import contextlib
+import functools
 import logging
 import math
+import threading
 import time
 from collections.abc import Callable, Coroutine
 from typing import Any
 
 import numpy as np
 
-from dpsplit.common.child_process import ChildProcess, start_child
+from dpsplit.camera.video_schedule import SlotAssignment
 from dpsplit.common.errors import DpsplitError, InvalidInputError
-from dpsplit.common.tasks import run_concurrently, wait_with_timeout
+from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.detector.camera_detector import CameraDetector
-from dpsplit.detector.frames import INPUT_SCALE
 from dpsplit.detector.graphs import load_graphs
+from dpsplit.detector.images import PlanarImage
 from dpsplit.device import link_messages
-from dpsplit.device.camera_state import CameraStateMachine, SourceKind
+from dpsplit.device.call_pacer import CallPacer
 from dpsplit.device.driver import lock_device_key
-from dpsplit.device.frames import Camera, DetectionResult, Frame
-from dpsplit.device.link_process import LinkOptions, run_link
+from dpsplit.device.frame_processor import FrameProcessor, ProcessedFrame
+from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
+from dpsplit.device.link_connection import LinkConnection
+from dpsplit.device.link_process import OpenCamera
+from dpsplit.device.live_timing import LiveTiming
 from dpsplit.device.model_work import ModelWork
 from dpsplit.device.models import load_first_model
-from dpsplit.device.pacing import CALL_LEAD_S, LIVE_REQUEST_LEAD_S, MIN_LIVE_LEAD_S, RECORDED_LEAD_TICK_COUNT, Pacing
-from dpsplit.device.ticker import MIN_PERIOD_S
+from dpsplit.device.network_pacer import NetworkPacer
+from dpsplit.device.problem_log import ProblemLog
+from dpsplit.device.result_queue import ResultQueue
+from dpsplit.device.slot_schedules import FILE_LOOKAHEAD_COUNT, MIN_PERIOD_S
+from dpsplit.device.transitions import DeliverResult
+from dpsplit.privacy.guarantees import FULL_RATE_FPS
 from dpsplit.protocol.feed_messages import TrackedFrame
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime
 
 _ONLINE_TIMEOUT_S = 20
 _STOP_TIMEOUT_S = 15
-_LINK_TIMEOUT_S = 60
+_LAST_RESULT_TIMEOUT_S = 120
 _BENCHMARK_FRAME_COUNT = 12
 _DECODING_ALLOWANCE_PER_PIXEL_S = 1e-8
-_MAX_LEAD_PERIOD_S = 0.25  # a longer lead would hold so many unsent releases that a slow file could not renew its grant
+_MIN_GAP_S = 1.0  # after which the slots are sent before the frame is detected
+_MIN_CALL_LEAD_S = 0.025  # from a call of the Python interface to its slot
+_MAX_CALL_LEAD_S = 0.1
 
 _logger = logging.getLogger(__name__)
 
 
 class CameraDevice:
-    """Connects a `CameraStateMachine` to the link process and to the callers that await results."""
+    """Construct it in the event loop. Each submitted frame gives one call of `on_result` there, in order."""
 
-    _link: ChildProcess
+    _send_message: Callable[[object], None]
 
     def __init__(
         self,
         runtime: Runtime,
         camera: Camera,
+        on_result: Callable[[DetectionResult], None],
+        *,
         edge_name: str | None = None,
         on_feed_frame: Callable[[TrackedFrame], None] | None = None,
+        on_late_release: Callable[[int, DeliverResult], None] | None = None,
     ) -> None:
-        configuration, view = runtime.configuration, camera.view
+        configuration = runtime.configuration
         edge_names = [edge.name for edge in configuration.edges]
         if edge_name is None and len(edge_names) > 1:
             raise InvalidInputError(f"name the edge of this device's district, one of {edge_names}")
-        self._home_edge = configuration.get_endpoint(Role.EDGE, edge_name or edge_names[0]).name
         self._runtime = runtime
         self._camera = camera
+        self._on_result = on_result
         self._on_feed_frame = on_feed_frame
-        self._graphs = graphs = load_graphs(configuration.model.graph_directory)
-        self._first_model, detector = load_first_model(runtime, lambda model: CameraDetector(graphs, model, view))
-        self._pacing = self._build_pacing()
-        live_kind = SourceKind.CALLS if camera.awaits_results else SourceKind.LIVE
-        self._machine = CameraStateMachine(
-            detector,
-            configuration.privacy.build_profile(),
-            self._pacing,
-            live_kind if camera.plan is None else SourceKind.FILE,
-            send_message=lambda message: self._link.send_message(message),
-            on_result=self._set_result,
-            get_time_s=time.monotonic,
-            is_recording=camera.is_recording and (camera.plan is not None or camera.awaits_results),  # else a stream
+        self._loop = asyncio.get_running_loop()
+        graphs = load_graphs(configuration.model.graph_directory)
+        held, detector = load_first_model(runtime, lambda model: CameraDetector(graphs, model, camera.view))
+        self._options = OpenCamera(
+            configuration=configuration,
+            device_id=runtime.name,
+            camera=camera,
+            home_edge=configuration.get_endpoint(Role.EDGE, edge_name or edge_names[0]).name,
+            held=held,
+            reads_feed=on_feed_frame is not None,
         )
-        self._model_work = ModelWork(self._machine, graphs, camera)
-        self._results: collections.deque[asyncio.Future[DetectionResult]] = collections.deque()
-        self._has_no_frames = asyncio.Event()
+        self._work_s = _measure_work_s(CameraDetector(graphs, held.model, camera.view))
+        is_live = camera.plan is None and not camera.awaits_results
+        self._processor = FrameProcessor(detector, NetworkPacer() if is_live else None)
+        self._model_work = ModelWork(self._processor, graphs, camera, lambda message: self._send_message(message))
+        self._results = ResultQueue(
+            self._deliver_result,
+            has_capture_times=is_live or (camera.awaits_results and not camera.is_recording),
+            on_late_release=on_late_release,
+        )
+        self._problems = ProblemLog(_logger)
         self._is_online = asyncio.Event()
-        self._has_asked_accountant = self._has_accountant = False
+        self._is_closed = asyncio.Event()
+        self._has_result = asyncio.Event()
         self._refusal: DpsplitError | None = None
-        self._message_at_s = self._submitted_at_s = self._expired_at_s = 0.0
-        self._timer: asyncio.TimerHandle | None = None
-        self._timer_s = math.inf
+        self._has_asked_accountant = self._has_accountant = self._has_ended = False
+        # Of a live source:
+        self._timing = LiveTiming()
+        self._previous_frame_s = -math.inf
+        # Of a file:
+        self._file_position = 0
+        self._frame_permits = threading.Semaphore(0)
+        # Of the Python interface:
+        self._call_lead_s = min(max(_MIN_CALL_LEAD_S, self._work_s), _MAX_CALL_LEAD_S)
+        self._calls = CallPacer(1 / camera.view.fps, self._call_lead_s)
+        self._slot_capture_s = self._message_at_s = self._result_at_s = -math.inf
 
-    async def run_with_producer(self, coroutine: Coroutine[Any, Any, object]) -> None:
+    async def run_with_producer(self, link: LinkConnection, coroutine: Coroutine[Any, Any, object]) -> None:
         """Run the device until `coroutine`, which submits the frames, ends."""
-        options = LinkOptions(
-            configuration=self._runtime.configuration,
-            device_id=self._runtime.name,
-            camera=self._camera,
-            home_edge=self._home_edge,
-            held=self._first_model,
-            reads_feed=self._on_feed_frame is not None,
-            log_level=_logger.getEffectiveLevel(),
-        )
-
-        async def run_producer() -> None:
+        with (
+            contextlib.closing(coroutine),
+            lock_device_key(self._runtime),
+            link.open_camera(self._options, self._handle_message) as self._send_message,
+        ):
             try:
                 await coroutine
             finally:
-                self._link.send_message(link_messages.StopTicks())
-                await asyncio.wait([reader], timeout=_STOP_TIMEOUT_S)
-                for task in (tasks := [reader, *self._model_work.tasks]):
+                self._send_message(link_messages.CloseCamera())
+                await link.wait_for_event(self._is_closed, _STOP_TIMEOUT_S)
+                self._close_link()
+                self._has_ended = True
+                for task in self._model_work.tasks:
                     task.cancel()
-                await asyncio.wait(tasks)
-
-        with contextlib.closing(coroutine), lock_device_key(self._runtime):
-            async with start_child(run_link, options) as self._link:
-                reader = asyncio.create_task(self._read_link())
-                await run_concurrently(
-                    run_producer(), self._watch_link(reader), asyncio.wait_for(asyncio.shield(reader), None)
-                )
+                await asyncio.gather(*self._model_work.tasks, return_exceptions=True)
 
     async def wait_until_online(self) -> None:
         """Return after a timeout too, because frames can get local results. Raise if the accountant refuses."""
@@ -120,113 +139,156 @@ class CameraDevice:
         if self._refusal is not None:
             raise self._refusal
 
-    def hold_ticks(self) -> None:
-        self._machine.hold_ticks()
+    async def wait_for_results(self) -> None:
+        while self._results.has_pending_frames:
+            self._has_result.clear()
+            if not await wait_with_timeout(self._has_result.wait(), _LAST_RESULT_TIMEOUT_S):
+                return
 
     def poll_accountant(self) -> bool:
         """Return whether an accountant has answered since the first call, so that a new run would get a grant."""
         if not self._has_asked_accountant:
             self._has_asked_accountant = True
-            self._link.send_message(link_messages.RenewGrant())
+            self._call_in_loop(self._send_message, link_messages.RenewGrant())
         return self._has_accountant
 
-    async def submit_frame(self, frame: Frame) -> asyncio.Future[DetectionResult]:
-        """Queue a frame, whose `captured_at_s` is the present time. A recording's frame first waits for the last."""
-        if self._camera.plan is not None and self._machine.has_queued_frames:
-            self._has_no_frames.clear()
-            await self._has_no_frames.wait()
-        self._results.append(result := asyncio.get_running_loop().create_future())
-        self._submitted_at_s = time.monotonic()
-        self._machine.submit_frame(frame)
-        self._set_timer()
-        return result
+    def plan_slots(self, assignment: SlotAssignment) -> None:
+        """Give the link the planned slots that it lacks. The thread that submits the frames may call this."""
+        self._call_in_loop(self._send_slots, assignment)
 
-    def _set_timer(self) -> None:
-        """The deadline is kept in this process, so that it holds while the link process stalls."""
+    def submit_frame(self, frame: Frame) -> None:
+        """Detect a frame in the calling thread, which is not the event loop's. A file's frame first waits its turn."""
+        slot_number = None
+        if self._camera.plan is not None:
+            slot_number = self._wait_for_file_slot()
+        elif self._camera.awaits_results:
+            # The wait that a low `fps` adds is the caller's own rate limit, and no part of the deadline.
+            rate_wait_s = max(0, 1 / self._camera.view.fps - 1 / FULL_RATE_FPS)
+            frame = frame._replace(captured_at_s=frame.captured_at_s + rate_wait_s, rate_wait_s=rate_wait_s)
+            self._call_in_loop(self._start_calls, time.monotonic())
+        elif frame.assignment is not None:
+            if frame.timestamp_s > self._previous_frame_s + _MIN_GAP_S:  # the link may have no slot left
+                self.plan_slots(frame.assignment)
+            self._previous_frame_s = frame.timestamp_s
+            slot_number = frame.assignment.slot.number if frame.assignment.slot else None
+        self._call_in_loop(self._pass_frame, self._processor.process_frame(frame, slot_number))
 
-        def expire_frames() -> None:
-            self._expired_at_s, self._timer_s = time.monotonic(), math.inf
-            self._machine.expire_frames(max(timer_s, self._expired_at_s))
-            self._set_timer()
+    def _call_in_loop(self, function: Callable[..., None], *arguments: object) -> None:
+        with contextlib.suppress(RuntimeError):  # the loop is closed, and this thread has outlasted the run
+            self._loop.call_soon_threadsafe(function, *arguments)
 
-        if (timer_s := self._machine.timer_s) < self._timer_s:
-            if self._timer:
-                self._timer.cancel()
-            self._timer_s = timer_s
-            self._timer = asyncio.get_running_loop().call_later(timer_s - time.monotonic(), expire_frames)
+    def _wait_for_file_slot(self) -> int | None:
+        """Return the number of the next frame's slot. A damaged file can have more frames than its plan."""
+        assert self._camera.plan is not None
+        numbers = self._camera.plan.frame_indexes
+        position = self._file_position
+        self._file_position += 1
+        if position == 0:
+            letterbox = self._camera.view.letterbox
+            work_s = self._work_s + _DECODING_ALLOWANCE_PER_PIXEL_S * letterbox.source_width * letterbox.source_height
+            period_s = max(work_s, MIN_PERIOD_S if self._camera.is_recording else 1 / self._camera.view.fps)
+            self._call_in_loop(self._send_message, link_messages.StartFile(period_s, FILE_LOOKAHEAD_COUNT * work_s))
+        if not self._is_closed.is_set():
+            self._frame_permits.acquire()
+        return int(numbers[position]) if position < len(numbers) else None
 
-    def _build_pacing(self) -> Pacing:
-        """Suit the schedule to the board's speed and load, which are measured on a synthetic image."""
-        view = self._camera.view
-        detector, letterbox, fps = CameraDetector(self._graphs, self._first_model.model, view), view.letterbox, view.fps
-        image, durations_s = np.full((letterbox.source_height, letterbox.source_width, 3), 100, np.uint8), []
-        for index in range(2 + _BENCHMARK_FRAME_COUNT):
-            start_s = time.monotonic()
-            observation = detector.observe_frame(letterbox.resize_image(image, INPUT_SCALE), timestamp_s=index / fps)
-            detector.decode_result(observation, None)
-            durations_s.append(time.monotonic() - start_s)
-        allowance_s = 2 * float(np.mean(durations_s[2:]))
-        if self._camera.plan is None:
-            min_lead_s = CALL_LEAD_S if self._camera.awaits_results else MIN_LIVE_LEAD_S
-            lead_s = min(max(min_lead_s, allowance_s), LIVE_REQUEST_LEAD_S / 2)
-            request_lead_s = lead_s if self._camera.awaits_results else LIVE_REQUEST_LEAD_S
-            return Pacing(period_s=1 / fps, lead_s=lead_s, min_request_lead_s=request_lead_s)
-        min_period_s = MIN_PERIOD_S if self._camera.is_recording else max(MIN_PERIOD_S, 1 / fps)
-        work_s = allowance_s + _DECODING_ALLOWANCE_PER_PIXEL_S * image[..., 0].size
-        lead_s = RECORDED_LEAD_TICK_COUNT * max(min(min_period_s, _MAX_LEAD_PERIOD_S), work_s)
-        return Pacing(period_s=max(min_period_s, work_s), lead_s=lead_s)
+    def _start_calls(self, called_at_s: float) -> None:
+        start = self._calls.observe_call(
+            called_at_s, previous_capture_s=self._slot_capture_s, previous_result_s=self._result_at_s
+        )
+        if start is not None:
+            self._send_message(start)
 
-    def _set_result(self, result: DetectionResult) -> None:
-        def resolve_future() -> None:
-            if self._results and not (future := self._results.popleft()).done():
-                future.set_result(result)
+    def _send_slots(self, assignment: SlotAssignment) -> None:
+        plan = self._timing.build_plan(assignment)
+        if plan is not None:
+            self._send_message(plan)
 
+    def _pass_frame(self, processed: ProcessedFrame) -> None:
+        if self._has_ended:
+            return
+        assignment = processed.frame.assignment
+        has_slot = processed.slot_number is not None or self._camera.awaits_results
+        if has_slot:
+            timing = self._timing.observe_frame(assignment, time.monotonic()) if assignment else None
+            self._send_message(processed.build_message(timing))
+        if assignment is not None:
+            self._send_slots(assignment)
+            self._results.unstarted_reason = Reason.TIMEOUT if self._timing.is_late else Reason.DEVICE_OVERLOADED
+            if self._timing.is_camera_late:
+                self._problems.log_problem(f"{self._runtime.name}: {_describe_late_frames(assignment)}")
+        self._results.add_frame(processed, has_slot=has_slot)
+
+    def _deliver_result(self, result: DetectionResult) -> None:
+        self._has_result.set()
         if not self._camera.awaits_results:
-            resolve_future()
+            self._on_result(result)
             return
         # The time of the caller's next frame must not show how long these boxes took.
-        asyncio.get_running_loop().call_later(
-            max(self._message_at_s, self._expired_at_s) + self._pacing.lead_s / 3 - time.monotonic(), resolve_future
-        )
-
-    async def _watch_link(self, reader: asyncio.Task[None]) -> None:
-        """Count intervals, not time, so that a pause of both processes is not taken for a hang of the link."""
-        silent_interval_count = 0
-        while not (await asyncio.wait([reader], timeout=1))[0]:
-            is_awaited = self._results or self._machine.is_link_silent or self._submitted_at_s > self._message_at_s
-            is_silent = is_awaited and time.monotonic() > self._message_at_s + 1
-            silent_interval_count = silent_interval_count + 1 if is_silent else 0
-            if self._camera.plan is None and silent_interval_count > 1 + 2 * self._pacing.period_s:
-                self._machine.handle_silence(has_link_ended=False)
-            if silent_interval_count > _LINK_TIMEOUT_S:
-                reader.cancel()
-                raise DpsplitError(f"the device's link process has not answered for {_LINK_TIMEOUT_S} s")
-
-    async def _read_link(self) -> None:
-        try:
-            async for message in self._link.read_messages():
-                self._handle_message(message)
-        except BaseException:
-            while self._results:
-                self._results.popleft().cancel()
-            raise
-        self._machine.handle_silence(has_link_ended=True)
-        self._has_no_frames.set()
+        self._result_at_s = max(self._message_at_s, self._results.expired_at_s)
+        delay_s = self._result_at_s + self._call_lead_s / 3 - time.monotonic()
+        self._loop.call_later(delay_s, functools.partial(self._on_result, result))
 
     def _handle_message(self, message: object) -> None:
         self._message_at_s = time.monotonic()
-        self._machine.handle_message(message)
-        self._set_timer()
-        self._model_work.handle_message(message)
-        if not self._machine.has_queued_frames:
-            self._has_no_frames.set()
         match message:
+            case DeliverResult():
+                self._results.handle_outcome(message)
+            case link_messages.SlotStarted():
+                self._handle_slot(message)
+            case link_messages.RequestFrames():
+                self._frame_permits.release(message.frame_count)
+            case link_messages.SlotsPaused():
+                self._calls.is_paused = True
+                if self._results.has_pending_frames:
+                    self._start_calls(time.monotonic())
             case link_messages.LinkOnline():
                 self._refusal = message.error
                 self._is_online.set()
             case link_messages.GrantRenewed():
                 self._has_accountant = True
+            case link_messages.CameraClosed():
+                self._close_link()
             case TrackedFrame() if self._on_feed_frame:
                 self._on_feed_frame(message)
-            case logging.LogRecord():
-                logging.getLogger(message.name).handle(message)
+            case _:
+                self._model_work.handle_message(message)
+
+    def _handle_slot(self, slot: link_messages.SlotStarted) -> None:
+        self._timing.response_time_s = slot.response_time_s
+        if slot.frame_index is not None:
+            self._slot_capture_s = slot.captured_at_s
+        self._results.handle_slot(slot)
+        if self._camera.plan is not None:
+            self._frame_permits.release()
+
+    def _close_link(self) -> None:
+        self._is_closed.set()
+        self._frame_permits.release()
+        self._results.close_link()
+
+
+def _measure_work_s(detector: CameraDetector) -> float:
+    """Return twice the time of a synthetic image, which shows the board's speed and load, and no frame's content."""
+    letterbox = detector.view.letterbox
+    image = PlanarImage.from_rgb(np.full((letterbox.source_height, letterbox.source_width, 3), 100, np.uint8))
+    durations_s = []
+    for index in range(2 + _BENCHMARK_FRAME_COUNT):
+        start_s = time.monotonic()
+        observation = detector.observe_frame(image, timestamp_s=index / detector.view.fps)
+        detector.draw_objects(observation)
+        detector.decode_result(observation, None)
+        durations_s.append(time.monotonic() - start_s)
+    detector.shift_observation(image, timestamp_s=len(durations_s) / detector.view.fps)  # loads its kernels
+    return 2 * float(np.mean(durations_s[2:]))
+
+
+def _describe_late_frames(assignment: SlotAssignment) -> str:
+    if assignment.is_reordered:
+        cause = "the camera sends them out of order; turn off its B-frames, or choose its baseline profile"
+    else:
+        cause = (
+            "they arrive unevenly or take long to decode; turn off the camera's smoothing or stream buffer, "
+            "or lower its resolution or bit rate"
+        )
+    return f"frames are counted, but their results are local and can be late, because {cause}"

@@ -5,18 +5,25 @@ A server can time the pixel work of such a device, so a real camera uses `Camera
 
 from collections.abc import Callable
 
+from dpsplit.camera.video_schedule import Slot
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.graphs import Graphs, load_graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.view import CameraView
-from dpsplit.device.camera_state import CameraStateMachine, SourceKind
-from dpsplit.device.driver import CallAt, Driver, lock_device_key
+from dpsplit.device.driver import CallAt, lock_device_key
+from dpsplit.device.frame_processor import FrameProcessor
 from dpsplit.device.frames import Camera, DetectionResult, Frame
+from dpsplit.device.link_messages import PlanSlots, SlotStarted
 from dpsplit.device.model_work import ModelWork, UpdateRunner
 from dpsplit.device.models import load_first_model
-from dpsplit.device.pacing import Pacing
-from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameDue
+from dpsplit.device.result_queue import ResultQueue
+from dpsplit.device.slot_runner import LinkPort, SlotRunner
+from dpsplit.device.slot_schedules import LiveSlots
+from dpsplit.device.transitions import DeliverResult
 from dpsplit.transport.runtime import Runtime
+
+# From a real camera's capture to its release, as `benchmarks/camera_latency.py` measures it behind a long round trip.
+RELEASE_WAIT_S = 0.022
 
 
 class Device:
@@ -39,21 +46,18 @@ class Device:
     ) -> None:
         graphs = graphs or load_graphs(runtime.configuration.model.graph_directory)
         held, self.detector = load_first_model(runtime, lambda model: create_detector(graphs, model, camera.view))
-        self._runtime, self._on_result = runtime, on_result
-        self._tick_s = 0.0
-        self.driver = Driver(
-            runtime, camera, held, home_edge=home_edge, send_message=self._send_to_camera, call_at=call_at
+        self._runtime = runtime
+        self._on_result = on_result
+        self.processor = FrameProcessor(self.detector)
+        # The link's timers are in this loop, and end each slot by its frame's deadline.
+        self.results = ResultQueue(on_result, has_capture_times=True, has_timer=False)
+        port = LinkPort(self._send_to_camera, lambda: None, 0, lambda release_at_s: None)
+        self._runner = SlotRunner(
+            runtime, camera, held, LiveSlots(RELEASE_WAIT_S), port, home_edge=home_edge, call_at=call_at
         )
-        self.camera = CameraStateMachine(
-            self.detector,
-            runtime.configuration.privacy.build_profile(),
-            Pacing(period_s=1 / camera.view.fps, lead_s=0),
-            SourceKind.LIVE,
-            send_message=self.driver.handle_message,
-            on_result=on_result,
-            get_time_s=lambda: self._tick_s,  # the link's timers cannot expire during the pixel work
-        )
-        self._model_work = ModelWork(self.camera, graphs, camera, run_update)
+        self._runner.has_exact_times = True
+        self.driver = self._runner.driver
+        self._model_work = ModelWork(self.processor, graphs, camera, self._runner.handle_message, run_update)
         if run_update:
             self.driver.trainer.start_up_s = 0
 
@@ -69,12 +73,18 @@ class Device:
         await self.driver.wait_until_online()
 
     def submit_frame(self, frame: Frame) -> None:
-        """Issue a tick at the frame's capture time, and then queue the frame."""
-        self._tick_s = frame.captured_at_s
-        self.driver.handle_input(FrameDue(frame.index, frame.timestamp_s, frame.captured_at_s))
-        self.camera.submit_frame(frame)
+        """Detect the frame, and give it a slot `RELEASE_WAIT_S` after its capture."""
+        slot = Slot(frame.index, frame.timestamp_s, 0)
+        self._runner.handle_message(PlanSlots((slot,), frame.captured_at_s - frame.timestamp_s))
+        processed = self.processor.process_frame(frame, slot.number)
+        self._runner.handle_message(processed.build_message(None))
+        self.results.add_frame(processed)
 
     def _send_to_camera(self, message: object) -> None:
-        self.camera.handle_message(message)
-        if not isinstance(message, (EncodeFrame, DeliverResult)):
-            self._model_work.handle_message(message)
+        match message:
+            case DeliverResult():
+                self.results.handle_outcome(message)
+            case SlotStarted():
+                self.results.handle_slot(message)
+            case _:
+                self._model_work.handle_message(message)

@@ -6,7 +6,7 @@ import fcntl
 import logging
 import math
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from typing import Any, Protocol
 
 from dpsplit.common.errors import ConflictError, DpsplitError, FencedError
@@ -60,7 +60,8 @@ class Driver:
 
     `send_message` reaches the half of the device that holds the frames, and `read_messages` passes that half's queued
     answers to `handle_message`. The driver looks at an answer only at a time of its own schedule, so nothing that
-    follows shows how long the work took.
+    follows shows how long the work took. `switch_model` makes that half load the model that it has checked, and
+    returns just before the first slot that uses it.
     """
 
     def __init__(
@@ -72,12 +73,14 @@ class Driver:
         home_edge: str,
         send_message: Callable[[object], None],
         read_messages: Callable[[], None] = lambda: None,
+        switch_model: Callable[[], Awaitable[None]] | None = None,
         call_at: CallAt | None = None,
     ) -> None:
         self._runtime = runtime
         self._camera = camera
         self._send_message = send_message
         self._read_messages = read_messages
+        self._switch_model = switch_model
         self._model_check: link_messages.ModelChecked | None = None
         self._update: link_messages.UpdateComputed | None = None
         self._call_at: CallAt = call_at or asyncio.get_running_loop().call_at
@@ -92,7 +95,6 @@ class Driver:
             compute_limits(runtime.configuration.privacy.build_profile(), fps=camera.view.fps),
             is_recorded=camera.source_digest is not None,
             now_s=time.monotonic(),
-            capture_lead_s=camera.capture_lead_s,
         )
         if camera.plan is not None:
             self.machine.budget.follow_plan(camera.plan.frame_indexes)
@@ -130,7 +132,6 @@ class Driver:
         )
         # Any other action is an event.
         self._performers: dict[type, Callable[[Any], None]] = {
-            transitions.EncodeFrame: send_message,
             transitions.DeliverResult: self._deliver_result,
             transitions.SendDatagram: self._link.send_datagram,
             transitions.ReserveBudget: lambda _: self._account.request_reservation(),
@@ -191,23 +192,18 @@ class Driver:
             await asyncio.sleep(_POLL_INTERVAL_S)
 
     def handle_input(self, event: transitions.Input, min_time_s: float = 0.0) -> None:
-        self.apply_input(event, max(time.monotonic(), min_time_s))
-        if (timer_s := self.machine.timer_s) != self._timer_s:
+        """Perform the actions of `event`. The timer only moves to earlier times, since an early expiry is harmless."""
+        for action in self.machine.handle_input(event, max(time.monotonic(), min_time_s)):
+            self._performers.get(type(action), self._runtime.on_event)(action)
+        timer_s = self.machine.timer_s
+        if timer_s < self._timer_s:
             if self._timer is not None:
                 self._timer.cancel()
             self._timer_s = timer_s
-            if timer_s < math.inf:
-                self._timer = self._call_at(timer_s, self._expire_timer)
-
-    def apply_input(self, event: transitions.Input, now_s: float) -> None:
-        """Perform the actions of `event`, and leave the timer to the next `handle_input`."""
-        for action in self.machine.handle_input(event, now_s):
-            self._performers.get(type(action), self._runtime.on_event)(action)
+            self._timer = self._call_at(timer_s, self._expire_timer)
 
     def handle_message(self, message: object) -> None:
         match message:
-            case transitions.FrameEncoded():  # it moves no timer
-                self.apply_input(message, 0)
             case link_messages.ModelChecked():
                 self._model_check = message
             case link_messages.UpdateComputed():
@@ -227,14 +223,17 @@ class Driver:
         self._link.camera = self._camera.build_description(privacy)
 
     async def _load_model(self, model: Model) -> None:
-        """Use `model` for exactly the ticks that follow the return. Raise InvalidInputError if it cannot run."""
+        """Use `model` for exactly the slots that follow the return. Raise InvalidInputError if it cannot run."""
         self._model_check = None
         self._send_message(link_messages.CheckModel(model))
         while self._model_check is None or self._model_check.digest != model.digest:  # noqa: ASYNC110
             await asyncio.sleep(_MODEL_POLL_INTERVAL_S)
         if self._model_check.error is not None:
             raise self._model_check.error
-        self._send_message(link_messages.LoadCheckedModel())
+        if self._switch_model:
+            await self._switch_model()
+        else:
+            self._send_message(link_messages.LoadCheckedModel())
 
     def _take_update(self) -> link_messages.UpdateComputed | None:
         self._read_messages()

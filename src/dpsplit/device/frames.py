@@ -10,7 +10,7 @@ from typing import Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.camera.video_schedule import FramePlan
+from dpsplit.camera.video_schedule import FramePlan, SlotAssignment
 from dpsplit.common.version import get_software_version
 from dpsplit.configuration.privacy import PrivacySettings
 from dpsplit.detector.view import CameraView
@@ -36,7 +36,6 @@ class Camera:
     plan: FramePlan | None = None  # None for a live source
     awaits_results: bool = False  # the source gives a frame only after the previous frame's result
     label_directory: Path | None = None
-    capture_lead_s: float = 0  # by which a live frame's capture is planned to precede its tick
 
     def extend_frame_limit(self, frame_limit: int) -> int:
         """Return a limit that covers the same frames in a copy that also has the hidden and the absent frames."""
@@ -66,17 +65,13 @@ class Camera:
 class Frame(NamedTuple):
     index: int  # type: ignore[assignment]
     timestamp_s: float  # on the source's own time axis
-    captured_at_s: float  # on `time.monotonic`, when the device gets the frame
+    captured_at_s: float  # on `time.monotonic`, when its first byte reached the board
     pixels: NDArray[np.uint8]
     labels: NDArray[np.float32] | None = None
-    has_source_time: bool = True  # if False, the time of the frame's tick replaces `timestamp_s`
+    has_source_time: bool = True  # if False, the time of the frame's slot replaces `timestamp_s` in the token bucket
     is_repeated: bool = False  # the source has delivered it before, so its release holds none of its cells
-    age_s: float = 0  # at `captured_at_s`, such as the time of its decoding
-    clock_ratio: float = 1  # real seconds per second of `timestamp_s`
-
-    @property
-    def deadline_start_s(self) -> float:
-        return self.captured_at_s - self.age_s
+    assignment: SlotAssignment | None = None  # of a live source's frame
+    rate_wait_s: float = 0  # the part of `captured_at_s` that stands for a call's wait for a slot at a low `fps`
 
 
 class Reason(enum.StrEnum):

@@ -19,14 +19,15 @@ _random = random.SystemRandom()
 
 
 class JitterSelector(selectors.SelectSelector):
-    """Delays TCP events by up to `MAX_TCP_DELAY_S`, and each wake-up by up to `MAX_WAKE_DELAY_S`. For sockets only.
+    """Delays TCP events by up to `MAX_TCP_DELAY_S`, and each wake-up by up to `max_wake_delay_s`. For sockets only.
 
     The delays are triangular, since a shift would show at the bounds of a uniform distribution. It uses select(2),
     since epoll's whole milliseconds would carry the phase of one wake-up into the next.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, max_wake_delay_s: float = MAX_WAKE_DELAY_S) -> None:
         super().__init__()
+        self._max_wake_delay_s = max_wake_delay_s
         self._is_tcp: dict[int, bool] = {}  # by file descriptor
         self._tcp_due_at_s = math.inf  # finite while a TCP event is delayed
 
@@ -42,7 +43,7 @@ class JitterSelector(selectors.SelectSelector):
             self._tcp_due_at_s = math.inf
             return self._wait_for_events(0, includes_tcp=True)
         timeout_s = min(tcp_delay_s, math.inf if timeout is None else max(timeout, 0))
-        wake_delay_s = _random.triangular(0, MAX_WAKE_DELAY_S) if timeout_s else 0
+        wake_delay_s = _random.triangular(0, self._max_wake_delay_s) if timeout_s else 0
         events = self._wait_for_events(timeout_s + wake_delay_s, includes_tcp=tcp_delay_s == math.inf)
         other_events = [(key, mask) for key, mask in events if not self._is_tcp[key.fd]]
         if len(other_events) < len(events):

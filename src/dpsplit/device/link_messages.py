@@ -1,28 +1,85 @@
-"""What a camera's process and its link process tell each other, beside the state machine's requests and answers."""
+"""What a camera's process and its link process tell each other, beside `transitions.DeliverResult`."""
 
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from dpsplit.camera.video_schedule import Slot
 from dpsplit.common.errors import DpsplitError
 from dpsplit.detector.model import Model
+from dpsplit.device.transitions import DeliverResult
+from dpsplit.privacy.emission import EmittedObjects
 from dpsplit.privacy.update_mechanism import UpdateMechanism
 
 
-class StartTicks(Struct, frozen=True):
-    """Start the ticks, or change their phase and period. A tick's request is issued `lead_s` before its capture time.
+class PlanSlots(Struct, frozen=True):
+    """Append slots to a live source's schedule. `offset_s` is the rounded anchor, which only an empty one takes."""
 
-    An infinite `period_s` gives one tick. With `is_deferred`, the present ticks continue until `first_capture_s`.
-    """
+    slots: tuple[Slot, ...]
+    offset_s: float
 
-    first_capture_s: float
+
+class StartFile(Struct, frozen=True):
+    """Start a file's slots, at most one per `period_s`. The first one follows `RequestFrames` after `lead_s`."""
+
     period_s: float
     lead_s: float
-    is_deferred: bool = False
 
 
-class StopTicks(Struct, frozen=True):
+class StartCalls(Struct, frozen=True):
+    """Start the slots of the Python interface, or change their phase. With `is_single`, one slot follows."""
+
+    captured_at_s: float
+    lead_s: float  # from a call to the time at which the link reads its cells
+    is_single: bool = False
+
+
+class SlotTiming(Struct, frozen=True):
+    """The schedule that would suit a live source. It depends on pixels."""
+
+    slot_time_s: float  # on the source's time axis
+    captured_at_s: float  # of a frame with that timestamp
+    wait_s: float  # from the capture to the time at which the link reads the cells
+
+
+class FrameDetected(Struct, frozen=True):
+    """All that the link gets from a frame. Its content and its time of arrival reach the mechanism and nothing else."""
+
+    frame_index: int
+    slot_number: int | None  # None stands for the next slot
+    timestamp_s: float | None  # None stands for that of its slot
+    model_digest: bytes
+    objects: EmittedObjects | None  # None for a repeated frame
+    timing: SlotTiming | None = None
+
+
+class SlotStarted(Struct, frozen=True):
+    """Precedes the slot's `DeliverResult`."""
+
+    outcome: DeliverResult  # applies if the frame's deadline comes first
+    captured_at_s: float
+    model_digest: bytes
+    frame_index: int | None  # of the frame that was there for the slot
+    is_missed: bool  # the slot has a release, which holds no frame's cells
+    response_time_s: float  # from recent slots to their replies
+
+
+class RequestFrames(Struct, frozen=True):
+    """Detect this many frames of a file, and one more after each `SlotStarted`."""
+
+    frame_count: int
+
+
+class SlotsPaused(Struct, frozen=True):
+    """The Python interface has no further slot until `StartCalls`."""
+
+
+class CloseCamera(Struct, frozen=True):
     """End the run."""
+
+
+class CameraClosed(Struct, frozen=True):
+    """The link's last message to a camera."""
 
 
 class RenewGrant(Struct, frozen=True):
@@ -47,16 +104,16 @@ class LinkOnline(Struct, frozen=True):
     error: DpsplitError | None  # the accountant's refusal, or the failure of the feed service
 
 
-class TicksPaused(Struct, frozen=True):
-    """No frame has been encoded for a while. `StartTicks` resumes."""
-
-
 class CheckModel(Struct, frozen=True):
     model: Model
 
 
 class LoadCheckedModel(Struct, frozen=True):
-    pass
+    first_slot_number: int = 0
+
+
+class CollectTrainingFrames(Struct, frozen=True):
+    times_s: tuple[float, ...]  # the earliest time of each frame
 
 
 class ComputeUpdate(Struct, frozen=True):

@@ -17,7 +17,7 @@ from dpsplit.common.errors import DpsplitError
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.device import link_messages
-from dpsplit.device.camera_state import CameraStateMachine
+from dpsplit.device.frame_processor import FrameProcessor
 from dpsplit.device.frames import Camera
 from dpsplit.device.training_data import TrainingFrame, UpdateSource
 from dpsplit.privacy.update_mechanism import UpdateMechanism
@@ -49,9 +49,15 @@ class ModelWork:
     """Answers the link's messages about models. Its owner cancels `tasks` at the end."""
 
     def __init__(
-        self, machine: CameraStateMachine, graphs: Graphs, camera: Camera, run_update: UpdateRunner | None = None
+        self,
+        processor: FrameProcessor,
+        graphs: Graphs,
+        camera: Camera,
+        send_message: Callable[[object], None],
+        run_update: UpdateRunner | None = None,
     ) -> None:
-        self._machine = machine
+        self._processor = processor
+        self._send_message = send_message
         self._source = UpdateSource(graphs, camera.label_directory, camera.view.letterbox)
         self._run_update = run_update or _compute_update_in_child
         self.tasks: set[asyncio.Task[None]] = set()
@@ -61,9 +67,13 @@ class ModelWork:
             case link_messages.CheckModel():
                 self._start_task(self._check_model(message.model))
             case link_messages.LoadCheckedModel():
-                self._machine.queue_model(self._checked_model)
+                self._processor.queue_model(self._checked_model, message.first_slot_number)
+            case link_messages.CollectTrainingFrames():
+                self._processor.collect_training_frames(message.times_s)
+            case link_messages.DiscardTrainingFrames():
+                self._processor.discard_training_frames()
             case link_messages.ComputeUpdate():
-                self._start_task(self._compute_update(message, self._machine.training_frames))
+                self._start_task(self._compute_update(message, list(self._processor.training_frames)))
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         self.tasks.add(task := asyncio.create_task(coroutine))
@@ -71,15 +81,15 @@ class ModelWork:
 
     async def _check_model(self, model: Model) -> None:
         executor = ThreadPoolExecutor(1, initializer=os.nice, initargs=(_NICENESS,))
-        preparation = executor.submit(self._machine.detector.prepare_model, model)
+        preparation = executor.submit(self._processor.detector.prepare_model, model)
         executor.shutdown(wait=False)
         try:
             await asyncio.wrap_future(preparation)
         except DpsplitError as error:
-            self._machine.send_message(link_messages.ModelChecked(model.digest, error))
+            self._send_message(link_messages.ModelChecked(model.digest, error))
         else:
             self._checked_model = model
-            self._machine.send_message(link_messages.ModelChecked(model.digest, None))
+            self._send_message(link_messages.ModelChecked(model.digest, None))
 
     async def _compute_update(self, request: link_messages.ComputeUpdate, frames: list[TrainingFrame]) -> None:
         timeout_s = request.due_at_s - time.monotonic()
@@ -91,4 +101,4 @@ class ModelWork:
             _logger.warning("no update was computed within %.1f s: %r", timeout_s, error)
             return
         await asyncio.sleep(request.due_at_s - time.monotonic())
-        self._machine.send_message(link_messages.UpdateComputed(request.due_at_s, update))
+        self._send_message(link_messages.UpdateComputed(request.due_at_s, update))

@@ -16,6 +16,7 @@ from dpsplit.common.errors import DpsplitError
 from dpsplit.device.frames import DetectionResult
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.device.results import Box, FrameResult, ResultFormat
+from dpsplit.device.transitions import DeliverResult
 from dpsplit.privacy.accounting import convert_cost_to_epsilon
 from dpsplit.protocol.feed_messages import FeedBox, FeedTrack, TrackedFrame
 
@@ -107,8 +108,12 @@ class FeedLines:
         self._feed_frames: dict[tuple[int, int], TrackedFrame] = {}
 
     def add_result(self, result: DetectionResult) -> None:
-        if result.sequence is not None:
-            self._releases[key := (result.incarnation, result.sequence)] = result.frame_index, result.cost
+        self.add_release(result.frame_index, result)
+
+    def add_release(self, frame_index: int, outcome: DetectionResult | DeliverResult) -> None:
+        if outcome.sequence is not None:
+            key = outcome.incarnation, outcome.sequence
+            self._releases[key] = frame_index, outcome.cost
             self._write_match(key)
 
     def add_feed_frame(self, frame: TrackedFrame) -> None:

@@ -1,24 +1,24 @@
 """One camera's frame logic, without I/O: an input and the time go in, and actions come out.
 
-Pixels enter only as `FrameEncoded.clean_cells`, which reach the mechanism and nothing else. Whether and when that
-input arrives changes only the payload and the result's label: every header, size, cost and transmission time is the
-same without it.
+Each `SlotDue` is charged, noised and queued in one step, and later gives one `DeliverResult`. Pixels enter only as the
+return value of `SlotDue.get_cells`, which reaches the mechanism and nothing else. Whether that value is None changes
+only the payload: every header, size, cost, outcome and transmission time is the same.
 """
 
-import collections
 import math
 
 from dpsplit.detector.replies import get_activity
 from dpsplit.device import transitions
 from dpsplit.device.budget import Budget
-from dpsplit.device.events import CostChosen, ScoresObserved, StatusObserved
+from dpsplit.device.events import CostChosen, ReleaseCreated, ScoresObserved, StatusObserved
 from dpsplit.device.frames import Reason
-from dpsplit.device.offload_queue import REPLY_TIMEOUT_S, OffloadQueue, Tick
+from dpsplit.device.offload_queue import REPLY_TIMEOUT_S, OffloadQueue, PendingSlot
 from dpsplit.device.overload_backoff import OverloadBackoff
 from dpsplit.device.session_pair import SessionPair
-from dpsplit.device.transitions import DatagramReceived, FrameDue, FrameEncoded, TimerExpired
+from dpsplit.device.transitions import DatagramReceived, SlotDue, TimerExpired
 from dpsplit.privacy.controller import NoiseController
 from dpsplit.privacy.layout import STATUS_INTERVAL
+from dpsplit.privacy.release import create_release
 from dpsplit.privacy.spending import SpendingLimits, TokenBucket
 from dpsplit.protocol.datagrams import (
     NO_VIDEO_REASON,
@@ -31,6 +31,7 @@ from dpsplit.protocol.datagrams import (
     get_digest_prefix,
 )
 
+MAX_SLOT_DELAY_S = 0.135  # a slot whose release would leave this much too late has none
 _MIN_IDLE_DURATION_S = 2.0  # and at least three frames
 _IDLE_REPORT_INTERVAL_S = 2.0
 _RESERVE_CHECK_INTERVAL_S = 0.5
@@ -46,21 +47,20 @@ class DeviceStateMachine:
         *,
         is_recorded: bool,
         now_s: float,
-        capture_lead_s: float = 0,
     ) -> None:
         self._actions: list[transitions.Action] = []
         self.budget = Budget(limits, fps=limits.fps, is_recorded=is_recorded)
-        self._sessions = SessionPair(self.budget, self._actions, capture_lead_s)
-        self._queue = OffloadQueue(self._sessions, self._actions, capture_lead_s)
+        self._sessions = SessionPair(self.budget, self._actions, 0)
+        self._queue = OffloadQueue(self._sessions, self._actions)
         self.budget.get_unsent_cost = self._queue.compute_unsent_cost
         self._bucket = TokenBucket(limits)
         self._controller = NoiseController(limits)
         self._backoff = OverloadBackoff()
-        self._model = model
+        self.model = model
         self._now_s = now_s
         self._first_capture_s = -math.inf if is_recorded else now_s  # an earlier run may have released older frames
         self._is_open = self._is_refused = False
-        self._tick_number = self._sequence = 0
+        self._slot_count = self._sequence = 0
         self._frame_index = -1
         self._timestamp_s = 0.0
         self._announcement = (0, 0)
@@ -69,32 +69,30 @@ class DeviceStateMachine:
         self.reports_controller_calls = True  # as `CostChosen` and `ScoresObserved`
         self._is_recorded = is_recorded
         self._reserve_check_interval = math.ceil(_RESERVE_CHECK_INTERVAL_S * limits.fps)
-        self._status_ticks: collections.deque[Tick] = collections.deque()
+        self.latest_slot = PendingSlot(-1, 0, None)
         self.training_times_s: list[float] = []  # the earliest time of each frame that the trainer still needs
-        self._ticked_at_s = self._released_at_s = self._idle_reported_at_s = now_s
+        self._slot_at_s = self._released_at_s = self._idle_reported_at_s = now_s
         self._idle_reason = Reason.STARTING
 
     @property
     def timer_s(self) -> float:
         timer_s = self._sessions.timer_s
-        for tick in self._queue.ticks:
-            if tick.timer_s < timer_s:
-                timer_s = tick.timer_s
+        for slot in self._queue.slots:
+            if slot.timer_s < timer_s:
+                timer_s = slot.timer_s
         return timer_s
 
     @property
-    def has_pending_ticks(self) -> bool:
-        return bool(self._queue.ticks)
+    def has_pending_slots(self) -> bool:
+        return bool(self._queue.slots)
 
     def handle_input(self, event: transitions.Input, now_s: float) -> list[transitions.Action]:
         """Return the actions that `event` causes. A `now_s` below an earlier one counts as that earlier one."""
         if now_s > self._now_s:
             self._now_s = now_s
-        # Each frame has these four inputs, and a class pattern takes several times as long as `is`.
-        if type(event) is FrameDue:
-            self._start_tick(event)
-        elif type(event) is FrameEncoded:
-            self._queue.accept_cells(event)
+        # Each frame has these inputs, and a class pattern takes several times as long as `is`.
+        if type(event) is SlotDue:
+            self._start_slot(event)
         elif type(event) is DatagramReceived:
             self._receive_datagram(event)
         elif type(event) is TimerExpired:
@@ -126,7 +124,7 @@ class DeviceStateMachine:
                 if is_current and self.budget.accept_grant(event):
                     self._sessions.present_grant(now_s)
             case transitions.ModelLoaded():
-                self._model = event
+                self.model = event
             case transitions.FrameExpected():
                 self.budget.next_frame_index = event.frame_index
                 if self.budget.needs_frame_limit:
@@ -137,8 +135,8 @@ class DeviceStateMachine:
         self.budget.limits, self._bucket, self._controller = limits, TokenBucket(limits), NoiseController(limits)
 
     def suspend_video_timeout(self) -> None:
-        """Report no missing video before the next tick. A simulation starts its cameras long after its devices."""
-        self._ticked_at_s = math.inf
+        """Report no missing video before the next slot. A simulation starts its cameras long after its devices."""
+        self._slot_at_s = math.inf
 
     def find_local_reason(self, frame_index: int) -> Reason | None:
         """Return what prevents the frame's release at present, apart from the rate limits."""
@@ -150,7 +148,7 @@ class DeviceStateMachine:
             return Reason.BUDGET_CLOSED
         if is_grant_spent and budget.is_exhausted:
             return Reason.BUDGET_EXHAUSTED
-        if self._model.version is None or budget.grant is None:
+        if self.model.version is None or budget.grant is None:
             return Reason.STARTING
         if frame_index < budget.first_frame_index:
             return Reason.REPEATED_FRAME
@@ -162,61 +160,63 @@ class DeviceStateMachine:
     def _end_incarnation(self) -> None:
         self._is_open = False
         self.budget.forfeit_grant()
-        self._queue.flush_ticks()
+        self._queue.flush_slots()
 
-    def _start_tick(self, frame: FrameDue) -> None:
-        self._tick_number += 1
-        self._timestamp_s, self._ticked_at_s = max(frame.timestamp_s, self._timestamp_s), self._now_s
-        if self._status_ticks:
-            self._observe_statuses()
+    def _start_slot(self, due: SlotDue) -> None:
+        self._slot_count += 1
+        self._slot_at_s = now_s = self._now_s
+        if due.timestamp_s > self._timestamp_s:
+            self._timestamp_s = due.timestamp_s
         budget = self.budget
-        cost, reason = self._choose_cost(frame)
-        tick = Tick(self._tick_number, frame.frame_index, frame.captured_at_s, budget.incarnation, self._model, reason)
+        cost, reason = self._choose_cost(due)
+        self.latest_slot = slot = PendingSlot(due.frame_index, budget.incarnation, self.model.version, reason)
         if reason is None:
-            self._bucket.spend_tokens(cost)
-            self._sequence += 1
-            self._released_at_s = self._now_s
-            digest_prefix, cumulative_spend = get_digest_prefix(self._model.digest), budget.spend_cost(cost)
-            timestamp_ms = round((frame.timestamp_s + frame.clock_step_s) * 1000) % TIMESTAMP_MODULUS
-            tick.header = RequestHeader(
-                Kind.RELEASE, self._sequence, digest_prefix, cost, cumulative_spend, timestamp_ms
-            )
-            if self._sequence % STATUS_INTERVAL == 0:
-                self._status_ticks.append(tick)
+            self._create_release(slot, due, cost)
         else:
             self._idle_reason = reason
+        self._queue.add_slot(slot, now_s)
         # A live source's reserve lasts for at least 10 s, so it need not be computed for every frame.
         if (
-            reason or self._is_recorded or tick.number % self._reserve_check_interval == 0
+            reason or self._is_recorded or self._slot_count % self._reserve_check_interval == 0
         ) and budget.needs_reservation:
             self._actions.append(transitions.ReserveBudget())
-        if is_training_frame := bool(self.training_times_s) and self.training_times_s[0] <= self._now_s:
+        if self.training_times_s and self.training_times_s[0] <= now_s:
             del self.training_times_s[0]
+
+    def _create_release(self, slot: PendingSlot, due: SlotDue, cost: int) -> None:
+        model = self.model
+        assert model.version is not None
+        self._bucket.spend_tokens(cost)
+        cumulative_spend = self.budget.spend_cost(cost)
+        self._sequence = sequence = self._sequence + 1
+        self._released_at_s = self._now_s
+        timestamp_ms = round((due.timestamp_s + due.clock_offset_s) * 1000) % TIMESTAMP_MODULUS
+        digest_prefix = get_digest_prefix(model.digest)
+        slot.header = RequestHeader(Kind.RELEASE, sequence, digest_prefix, cost, cumulative_spend, timestamp_ms)
+        slot.timer_s = due.send_at_s
+        slot.deadline_s = due.captured_at_s + REPLY_TIMEOUT_S
+        slot.timeout_at_s = slot.deadline_s + due.grace_s
+        clean_cells = due.get_cells(sequence, cost)
+        slot.release = release = create_release(clean_cells, cost=cost, layout=model.layout)
         self._actions.append(
-            transitions.EncodeFrame(
-                tick.number,
-                frame.captured_at_s,
-                cost,
-                self._sequence,
-                is_training_frame,
-                budget.reserved_indexes,
-                reason,
-                budget.incarnation,
-                self._model.version,
+            ReleaseCreated(
+                due.frame_index,
+                slot.incarnation,
+                sequence,
+                release,
+                cumulative_spend,
+                clean_cells,
+                model.layout,
+                model.version,
+                model.digest,
             )
         )
-        self._queue.add_tick(tick)
+        if sequence % STATUS_INTERVAL == 0:
+            statuses = model.layout.read_status(release.payload)
+            self._controller.observe_status(statuses=statuses)
+            self._actions.append(StatusObserved(statuses, sequence))
 
-    def _observe_statuses(self) -> None:
-        """Read each status only once its release has left: the time of its creation depends on the pixel work."""
-        ticks = self._status_ticks
-        while ticks and (ticks[0].is_sent or ticks[0].timer_s == math.inf):
-            if (tick := ticks.popleft()).is_sent and tick.release and tick.header:
-                statuses = tick.model.layout.read_status(tick.release.payload)
-                self._controller.observe_status(statuses=statuses)
-                self._actions.append(StatusObserved(statuses, tick.header.sequence))
-
-    def _choose_cost(self, frame: FrameDue) -> tuple[int, Reason | None]:
+    def _choose_cost(self, frame: SlotDue) -> tuple[int, Reason | None]:
         """Return the frame's cost, or 0 and the reason why it has no release."""
         budget, now_s = self.budget, self._now_s
         if frame.frame_index <= self._frame_index or frame.captured_at_s < self._first_capture_s:
@@ -230,9 +230,9 @@ class DeviceStateMachine:
         budget.frame_count += 1
         if reason is not None:
             return 0, reason
-        if now_s > frame.captured_at_s + REPLY_TIMEOUT_S:
+        if now_s > frame.send_at_s + MAX_SLOT_DELAY_S:
             return 0, Reason.DEVICE_OVERLOADED
-        if not self._backoff.admit_frame(max(now_s, frame.captured_at_s)):
+        if not self._backoff.admit_frame(now_s):
             return 0, Reason.EDGE_OVERLOADED
         max_cost, remaining_budget = min(max_bucket_cost, budget.unspent_grant), budget.remaining_budget
         cost = self._controller.choose_cost(
@@ -267,6 +267,6 @@ class DeviceStateMachine:
         now_s = self._now_s
         if now_s > max(self._released_at_s + self._max_gap_s, self._idle_reported_at_s + _IDLE_REPORT_INTERVAL_S):
             self._idle_reported_at_s = now_s
-            reason = NO_VIDEO_REASON if now_s > self._ticked_at_s + self._max_gap_s else self._idle_reason
+            reason = NO_VIDEO_REASON if now_s > self._slot_at_s + self._max_gap_s else self._idle_reason
             if self._sessions.primary:
                 self._sessions.primary.send_control_message(Kind.IDLE_REASON, reason.encode(), now_s)

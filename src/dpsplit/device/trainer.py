@@ -18,7 +18,7 @@ from dpsplit.common.files import read_bounded_file, write_file_atomically
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.detector.model import Model
 from dpsplit.device.events import ParentSelected, UploadCreated, UploadSent, UploadStored
-from dpsplit.device.link_messages import ComputeUpdate, DiscardTrainingFrames, UpdateComputed
+from dpsplit.device.link_messages import CollectTrainingFrames, ComputeUpdate, DiscardTrainingFrames, UpdateComputed
 from dpsplit.device.spend_record import SpendRecord
 from dpsplit.device.uploads import StoredUpload, build_upload, check_round
 from dpsplit.protocol.budget_messages import CHARGE_UPDATE, ChargeUpdateRequest
@@ -86,7 +86,7 @@ class Trainer:
         self._send_message = send_message
         self._take_update = take_update
         self._fps = fps
-        self._frame_times_s = frame_times_s  # the state machine removes a time when it assigns a tick to it
+        self._frame_times_s = frame_times_s  # the state machine removes a time when it assigns a slot to it
         self._has_requested_frames = False
         self._fetch_parent = fetch_parent
         self._get_edge = get_edge
@@ -205,11 +205,11 @@ class Trainer:
             if not self._has_requested_frames:
                 self._request_frames(schedule.capture_s)
             await asyncio.sleep(schedule.capture_s)
-            # This counts ticks, not encoded frames, so it does not depend on pixel work.
+            # This counts slots, not frames, so it does not depend on pixel work.
             while self._frame_times_s and time.monotonic() < capture_timeout_at_s:  # noqa: ASYNC110
                 await asyncio.sleep(_POLL_INTERVAL_S)
-            if (tick_count := frame_count - len(self._frame_times_s)) < min(frame_count, _MIN_FRAME_COUNT):
-                raise UnavailableError(f"{tick_count} of {frame_count} training frames were available")
+            if (slot_count := frame_count - len(self._frame_times_s)) < min(frame_count, _MIN_FRAME_COUNT):
+                raise UnavailableError(f"{slot_count} of {frame_count} training frames were available")
             ends_at_s = max(ends_at_s, time.monotonic() + schedule.compute_s)
             due_at_s = ends_at_s - min(schedule.compute_s / 8, _MAX_TRANSFER_TIME_S)
             self._send_message(ComputeUpdate(model, verified_round.mechanism, due_at_s))
@@ -233,6 +233,7 @@ class Trainer:
         start_s, frame_count = time.monotonic(), self._settings.training_frame_count
         self._frame_times_s[:] = [start_s + capture_s * index / frame_count for index in range(frame_count)]
         self._has_requested_frames = True
+        self._send_message(CollectTrainingFrames(tuple(self._frame_times_s)))
 
     def _discard_frames(self) -> None:
         self._frame_times_s.clear()

@@ -1,5 +1,6 @@
 """The inputs of a device's state machine, and the actions that it returns. Times are on the monotonic clock."""
 
+from collections.abc import Callable
 from typing import TypeAlias
 
 from msgspec import Struct
@@ -22,26 +23,23 @@ class Command(Struct, frozen=True):
 Action: TypeAlias = Command | Event
 
 
-class FrameDue(Input, frozen=True):
-    """One tick of the source's schedule. It may precede `captured_at_s`, which is the tick's time."""
+class SlotDue(Input, frozen=True):
+    """One slot of the source's schedule. No field but `get_cells` depends on pixels."""
 
-    frame_index: int
-    timestamp_s: float
-    captured_at_s: float
-    clock_step_s: float = 0.0  # of the wall clock since the run's start; only the header's timestamp includes it
+    frame_index: int  # rises with each slot
+    timestamp_s: float  # on the source's time axis, for the token bucket
+    captured_at_s: float  # predicted; the deadline counts from it
+    send_at_s: float  # a release leaves at this time, or at once if it has passed
+    # Takes the release's sequence number and cost, and returns its clean cells, or None if the frame is missing.
+    get_cells: Callable[[int, int], CleanCells | None]
+    clock_offset_s: float = 0.0  # the header's timestamp is `timestamp_s` plus this
+    grace_s: float = 0.0  # a reply is still delivered this long after the predicted deadline
 
 
 class FrameExpected(Input, frozen=True):
     """The next frame of a recorded source, which the accountant must reserve for this run."""
 
     frame_index: int
-
-
-class FrameEncoded(Input, frozen=True):
-    """The answer to `EncodeFrame`, and the only input that derives from pixels. None stands for a missed tick."""
-
-    tick_number: int
-    clean_cells: CleanCells | None
 
 
 class DatagramReceived(Input, frozen=True):
@@ -86,34 +84,16 @@ class ModelLoaded(Input, frozen=True):
     layout: ReleaseLayout
 
 
-class EncodeFrame(Command, frozen=True):
-    """Encode the frame of a tick. A `release_cost` of 0 means that it has no release."""
-
-    tick_number: int
-    captured_at_s: float
-    release_cost: int
-    sequence: int
-    is_training_frame: bool
-    reserved_indexes: range | None  # the frames of a recorded source that this run alone may use
-    # A result needs these if the frame's deadline precedes the tick's outcome.
-    reason: Reason | None = None
-    incarnation: int = 0
-    model_version: int | None = None
-
-
 class DeliverResult(Command, frozen=True):
-    """The outcome of a tick: a `reason` or a `reply`. Outcomes follow the order of the ticks."""
+    """The outcome of a slot: a `reason` or a `reply`. Outcomes are in order, and depend on no pixel."""
 
-    tick_number: int
+    frame_index: int
     reason: Reason | None
     reply: bytes | None
     incarnation: int
-    sequence: int | None
+    sequence: int | None  # of the slot's release, if it has one
     model_version: int | None
     cost: int = 0
-    reports_miss: bool = False  # that of the `Release`, which is noised, unlike `reason`
-    is_served: bool = False  # the edge has replied in time; unlike `reason` and `reply`, it shows no missed tick
-    statuses: tuple[int, ...] = ()  # those of the `Release`, which are noised
 
 
 class SendDatagram(Command, frozen=True):

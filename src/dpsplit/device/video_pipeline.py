@@ -1,4 +1,4 @@
-"""Runs a video source through a device, and writes the outputs. Decoding and output have a thread each."""
+"""Runs a video source through a device, and writes the outputs. One thread decodes and detects, and one writes."""
 
 import asyncio
 import collections
@@ -7,36 +7,33 @@ import ctypes
 import dataclasses
 import functools
 import logging
-import math
+import sys
 import threading
 import time
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Generator
+from collections.abc import AsyncIterator, Callable, Generator, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
-from queue import SimpleQueue
 
 from dpsplit.camera import video
 from dpsplit.camera.calibration import Calibration, build_calibration, load_calibration
 from dpsplit.camera.video_schedule import FramePlan, count_absent_frames, plan_frames
 from dpsplit.common.errors import DpsplitError, InvalidInputError
-from dpsplit.common.tasks import wait_with_timeout
-from dpsplit.detector.boxes import NO_TRACK
+from dpsplit.common.tasks import run_concurrently, wait_with_timeout
 from dpsplit.detector.frames import INPUT_SCALE, Pixels
 from dpsplit.device.annotated_video import check_video_path, start_annotator
 from dpsplit.device.camera_device import CameraDevice
-from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
-from dpsplit.device.pacing import LIVE_LEAD_S
+from dpsplit.device.frames import Camera, DetectionResult, Frame
+from dpsplit.device.link_connection import LinkConnection, run_with_link
+from dpsplit.device.link_process import THREAD_SWITCH_INTERVAL_S
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.device.result_files import FeedLines, LineFile
 from dpsplit.device.results import ResultFormat
-from dpsplit.protocol.datagrams import DEADLINE_MS
+from dpsplit.device.transitions import DeliverResult
 from dpsplit.protocol.feed_messages import TrackedFrame
 from dpsplit.transport.runtime import Runtime
 
 _HISTORY_FILE_NAMES = {"rtsp": "frame-history-1.bin", "file": "keyframe-history-1.bin"}  # with the format's version
-_PREFETCH_FRAME_COUNT = 8
 _MAX_OUTPUT_BACKLOG = 4096
-_LAST_RESULT_TIMEOUT_S = 120
 _STOP_WRITE_TIMEOUT_S = 5
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 
@@ -141,6 +138,8 @@ class VideoPipeline:
             may_loop=job.is_service,  # it plays a file as a camera
             # A token bucket of one cap cannot pay for a frame that follows its predecessor within a period.
             has_min_interval=runtime.configuration.privacy.build_profile().burst_frame_count <= 1,
+            on_backlog=lambda assignment: self._device.plan_slots(assignment),
+            can_raise_rate=lambda: self._device.poll_accountant(),
         )
         job = dataclasses.replace(job, source=source)
         self._camera = camera = Camera(
@@ -153,13 +152,15 @@ class VideoPipeline:
             is_recording=job.is_recording,
             plan=job.plan,
             label_directory=job.label_directory,
-            capture_lead_s=LIVE_LEAD_S * source.is_live,
         )
         self._runtime = runtime
         self._job = job
-        self._device = self._build_device()
+        self._device: CameraDevice = self._build_device()
         self._frame_count = 0
-        self._next_frame: tuple[video.SourceFrame, Pixels] | None = None  # the first one at a higher rate
+        self._next_frame: video.SourceFrame | None = None  # the first one at a higher rate
+        self._awaited_frames: collections.deque[tuple[float, Pixels]] = collections.deque()  # timestamps and images
+        self._reader = ThreadPoolExecutor(1, "camera")
+        self._stop = threading.Event()
         self._on_result = on_result
         self._format = ResultFormat(runtime.name, camera.view.letterbox, job.min_score)
         self._problems = ProblemLog(_logger)
@@ -169,30 +170,43 @@ class VideoPipeline:
         self._feed_lines: FeedLines | None = None
         self._annotate_frame: Callable[[DetectionResult, Pixels], None] | None = None
 
-    async def run(self) -> None:
-        """Return when the source has ended, and every output is complete."""
+    async def run(self, link: LinkConnection | None = None) -> None:
+        """Return when the source has ended, and every output is complete. Without a `link`, start a link process."""
 
-        async def produce_frames() -> None:
-            if not self._job.is_service:
+        async def produce_first_frames() -> None:
+            if not job.is_service:
                 await self._device.wait_until_online()
             await stack.enter_async_context(self._open_outputs())
-            await self._submit_frames(frames)
+            await self._produce_frames(frames)
 
+        if link is None:
+            await run_with_link(self.run)
+            return
         _retain_freed_memory()
-        async with contextlib.AsyncExitStack() as stack, contextlib.aclosing(self._prefetch_frames()) as frames:
-            await self._device.run_with_producer(produce_frames())
+        sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
+        job = self._job
+        frames = job.read_frames(self._fps if job.source.is_live else job.max_fps, self._stop)
+        async with contextlib.AsyncExitStack() as stack:
+            stack.callback(self._reader.shutdown, wait=False)
+            stack.callback(self._reader.submit, frames.close)
+            await self._device.run_with_producer(link, produce_first_frames())
             while self._next_frame:
                 # A run's limits, grants and sessions are sized for one rate, so a higher rate needs a new run.
-                self._fps = self._next_frame[0].fps
+                self._fps = self._next_frame.fps
                 self._device = self._build_device()
-                await self._device.run_with_producer(self._submit_frames(frames))
-        for write in self._writes:
+                await self._device.run_with_producer(link, self._produce_frames(frames))
+        for write in list(self._writes):
             write.result()
 
     def _build_device(self) -> CameraDevice:
-        camera = dataclasses.replace(self._camera, view=dataclasses.replace(self._camera.view, fps=self._fps))
-        on_feed_frame = self._queue_feed_frame if self._job.feed_path else None
-        return CameraDevice(self._runtime, camera, self._job.edge_name, on_feed_frame)
+        return CameraDevice(
+            self._runtime,
+            dataclasses.replace(self._camera, view=dataclasses.replace(self._camera.view, fps=self._fps)),
+            self._queue_result,
+            edge_name=self._job.edge_name,
+            on_feed_frame=self._queue_feed_frame if self._job.feed_path else None,
+            on_late_release=self._queue_late_release,
+        )
 
     @contextlib.asynccontextmanager
     async def _open_outputs(self) -> AsyncIterator[None]:
@@ -216,105 +230,67 @@ class VideoPipeline:
         task, shutdown = asyncio.current_task(), asyncio.to_thread(self._writer.shutdown)
         await (wait_with_timeout(shutdown, _STOP_WRITE_TIMEOUT_S) if task and task.cancelling() else shutdown)
 
-    async def _submit_frames(self, frames: AsyncIterator[tuple[video.SourceFrame, Pixels]]) -> None:
-        """Return at the last frame, or with `_next_frame` set if the source's rate has risen."""
-        job, writes, last_result, period_index = self._job, self._writes, None, -1
+    async def _produce_frames(self, frames: Iterator[video.SourceFrame]) -> None:
         try:
-            while prepared := self._next_frame or await anext(frames, None):
-                frame, pixels = prepared
-                is_faster = frame.fps > self._fps
-                self._next_frame = prepared if is_faster and self._device.poll_accountant() else None
-                if self._next_frame:
-                    break
-                previous_index, period_index = period_index, math.floor(frame.source_time_s * self._fps)
-                if is_faster and period_index == previous_index:  # this run keeps its rate and its grant meanwhile
-                    continue
-                if last_result is None:
-                    _logger.info("reading %s at %g frames/s", job.source, self._fps)
-                while writes and writes[0].done():
-                    writes.popleft().result()
-                while len(writes) >= _MAX_OUTPUT_BACKLOG and not job.source.is_live:
-                    await asyncio.shield(asyncio.wrap_future(writes.popleft()))
-                now_s = time.monotonic()
-                age_s = max(0, now_s - frame.arrived_at_s)
-                last_result = await self._device.submit_frame(
-                    Frame(
-                        frame.frame_index,
-                        frame.source_time_s,
-                        now_s,
-                        pixels,
-                        is_repeated=frame.is_repeated,
-                        age_s=age_s,
-                        clock_ratio=frame.clock_ratio,
-                    )
-                )
-                last_result.add_done_callback(functools.partial(self._queue_result, frame))
-                self._frame_count += 1
-                if self._frame_count == job.max_frame_count:
-                    break
+            await asyncio.get_running_loop().run_in_executor(self._reader, self._submit_frames, frames)
+        except asyncio.CancelledError:
+            self._stop.set()
+            raise
         except video.FileReplacedError as error:
             if self._frame_count:
                 raise
             raise StaleJobError(str(error)) from None
         finally:
-            if last_result is not None:
-                await asyncio.wait([last_result], timeout=_LAST_RESULT_TIMEOUT_S)
+            await self._device.wait_for_results()
 
-    async def _prefetch_frames(self) -> AsyncGenerator[tuple[video.SourceFrame, Pixels]]:
-        def report_backlog() -> None:
-            loop.call_soon_threadsafe(self._device.hold_ticks)
+    def _submit_frames(self, frames: Iterator[video.SourceFrame]) -> None:
+        """Return at the last frame, or with `_next_frame` set if the source's rate has risen."""
+        job = self._job
+        writes = self._writes
+        frame = self._next_frame or next(frames, None)
+        if frame is not None:
+            _logger.info("reading %s at %g frames/s", job.source, self._fps)
+        while frame is not None and frame.fps <= self._fps and not self._stop.is_set():
+            while writes and (writes[0].done() or (len(writes) >= _MAX_OUTPUT_BACKLOG and not job.source.is_live)):
+                writes.popleft().result()
+            self._submit_frame(frame)
+            self._frame_count += 1
+            frame = None if self._frame_count == job.max_frame_count else next(frames, None)
+        self._next_frame = frame
 
-        source, stop = dataclasses.replace(self._job.source, on_backlog=report_backlog), threading.Event()
-        job = dataclasses.replace(self._job, source=source)
-        frames = job.read_frames(self._fps if job.source.is_live else job.max_fps, stop)
+    def _submit_frame(self, frame: video.SourceFrame) -> None:
+        job = self._job
+        if job.is_service and job.source.is_live and frame.letterbox != job.calibration.letterbox:
+            # The exit status is 1, so the service manager starts the device again, which then checks its masks.
+            raise DpsplitError(f"{job.source} has changed its frame size; the device must start again")
+        job.calibration.check_geometry(frame.letterbox)
+        pixels = frame.letterbox.resize_image(frame.image, INPUT_SCALE)
+        # Only a live source's annotated video needs the image at its full size.
+        self._awaited_frames.append(
+            (frame.timestamp_s, frame.image if job.video_path and job.source.is_live else pixels)
+        )
+        self._device.submit_frame(
+            Frame(
+                frame.frame_index,
+                frame.source_time_s,
+                min(frame.arrived_at_s, time.monotonic()),
+                pixels,
+                is_repeated=frame.is_repeated,
+                assignment=frame.assignment,
+            )
+        )
 
-        def prepare_frame() -> tuple[video.SourceFrame, Pixels] | None:
-            if (frame := next(frames, None)) is None:
-                return None
-            if job.is_service and job.source.is_live and frame.letterbox != job.calibration.letterbox:
-                # The exit status is 1, so the service manager starts the device again, which then checks its masks.
-                raise DpsplitError(f"{job.source} has changed its frame size; the device must start again")
-            job.calibration.check_geometry(frame.letterbox)
-            pixels = frame.letterbox.resize_image(frame.image, INPUT_SCALE)
-            # Only a live source's annotated video needs the image at its full size.
-            return frame if job.video_path and job.source.is_live else frame._replace(image=pixels), pixels
-
-        def decode_frames() -> None:
-            with contextlib.closing(frames):
-                while free_slots.get() and (prepared := prepare_frame()) and not stop.is_set():
-                    loop.call_soon_threadsafe(ready.put_nowait, prepared)
-
-        # A future per frame would cost 0.2 ms on cold caches.
-        loop, reader, free_slots = asyncio.get_running_loop(), ThreadPoolExecutor(1, "decoder"), SimpleQueue[bool]()
-        ready = asyncio.Queue[tuple[video.SourceFrame, Pixels] | None]()
-        for _ in range(_PREFETCH_FRAME_COUNT):
-            free_slots.put(True)
-        decoding = loop.run_in_executor(reader, decode_frames)
-        decoding.add_done_callback(lambda _: ready.put_nowait(None))
-        try:
-            while prepared := await ready.get():
-                free_slots.put(True)
-                yield prepared
-            decoding.result()
-        finally:
-            stop.set()
-            free_slots.put(False)
-            decoding.cancel()
-            reader.shutdown(wait=False)
-
-    def _queue_result(self, frame: video.SourceFrame, future: asyncio.Future[DetectionResult]) -> None:
-        if future.cancelled():
-            return
-        result = future.result()
-        result = result._replace(latency_ms=result.latency_ms + 1000 * frame.held_s)
-        if result.reply is not None and result.latency_ms > DEADLINE_MS:
-            result.boxes[:, -1] = NO_TRACK
-            result = result._replace(source="local", reason=Reason.TIMEOUT, reply=None)
+    def _queue_result(self, result: DetectionResult) -> None:
+        timestamp_s, image = self._awaited_frames.popleft()
         self._on_result(result)
-        if self._annotate_frame:
-            self._annotate_frame(result, frame.image)
         if self._result_lines or self._feed_lines:
-            self._queue_write(functools.partial(self._write_result, result, frame.timestamp_s))
+            self._queue_write(functools.partial(self._write_result, result, timestamp_s))
+        if self._annotate_frame:
+            self._annotate_frame(result, image)
+
+    def _queue_late_release(self, frame_index: int, outcome: DeliverResult) -> None:
+        if self._feed_lines:
+            self._queue_write(functools.partial(self._feed_lines.add_release, frame_index, outcome))
 
     def _queue_feed_frame(self, frame: TrackedFrame) -> None:
         if self._feed_lines:
@@ -331,3 +307,8 @@ class VideoPipeline:
             self._result_lines.write_result(self._format.convert_result(result, timestamp_s))
         if self._feed_lines:
             self._feed_lines.add_result(result)
+
+
+async def run_pipelines(pipelines: Sequence[VideoPipeline]) -> None:
+    """Run several cameras in this process and one link process. The first error ends them all."""
+    await run_with_link(lambda link: run_concurrently(*(pipeline.run(link) for pipeline in pipelines)))

@@ -30,8 +30,6 @@ FULL_DEVICE = "full_device"
 PRECOMPUTED_DEVICE = "precomputed_device"
 TRAINER = "trainer"
 INELIGIBLE_REASONS = (Reason.BUDGET_EXHAUSTED, Reason.BUDGET_CLOSED)
-# From a simulated capture to its tick. `LIVE_LEAD_S` is only the median of real waits, and D5 depends on their tail.
-CAPTURE_LEAD_S = 0.04
 
 
 def read_udp_drop_count() -> int:

@@ -18,12 +18,13 @@ from dpsplit.detector.frames import FRAME_RATE_HZ
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.view import CameraView
-from dpsplit.device.device import Device
+from dpsplit.device.device import RELEASE_WAIT_S, Device
 from dpsplit.device.frames import DetectionResult, Frame, Reason
 from dpsplit.device.link_messages import CheckModel, LoadCheckedModel, ModelChecked
 from dpsplit.device.training_data import TrainingFrame
-from dpsplit.device.transitions import DeliverResult, EncodeFrame, FrameDue, FrameEncoded, TimerExpired
+from dpsplit.device.transitions import DeliverResult, SlotDue
 from dpsplit.privacy.emission import EmittedObjects, encode_objects
+from dpsplit.privacy.release import CleanCells
 from dpsplit.protocol.datagrams import DEADLINE_MS
 from dpsplit.simulation.frame_bank import BankCamera
 from dpsplit.simulation.simulated_camera import get_scene_index
@@ -49,12 +50,12 @@ def select_draw(draws: list[list[EmittedObjects]], scene: BankCamera, timestamp_
 
 
 def _build_idle_detector(graphs: Graphs, model: Model, view: CameraView) -> Any:
-    """The camera's state machine of a precomputed device only holds its training frames."""
+    """The frame processor of a precomputed device only holds its training frames."""
     return types.SimpleNamespace(model=model, view=view)
 
 
 class PrecomputedDevice(Device):
-    """Answers each tick's messages itself. It needs a `run_update` that reads the training frames' pixels by index."""
+    """Gives the driver each slot itself. It needs a `run_update` that reads the training frames' pixels by index."""
 
     def __init__(self, draws: list[list[EmittedObjects]], scene: BankCamera, runtime: Runtime, **options: Any) -> None:
         super().__init__(runtime, create_detector=_build_idle_detector, **options)
@@ -65,19 +66,21 @@ class PrecomputedDevice(Device):
     def submit_frame(self, frame: Frame) -> None:
         """Call this at the time of the frame's release, which then needs no timer and finds the caches warm."""
         self._pending.append((frame, self._model))
-        self.driver.apply_input(FrameDue(frame.index, frame.timestamp_s, frame.captured_at_s), time.monotonic())
-        self.driver.handle_input(TimerExpired())
+        training_times_s = self.driver.machine.training_times_s
+        if training_times_s and training_times_s[0] <= time.monotonic():
+            self.processor.training_frames.append(TrainingFrame(frame.pixels, frame.pixels, frame.index, frame.labels))
+        send_at_s = frame.captured_at_s + RELEASE_WAIT_S
+        self.driver.handle_input(
+            SlotDue(frame.index, frame.timestamp_s, frame.captured_at_s, send_at_s, self._get_cells), send_at_s
+        )
+
+    def _get_cells(self, sequence: int, cost: int) -> CleanCells:
+        frame, model = self._pending[-1]
+        objects = select_draw(self._draws, self._scene, frame.timestamp_s)
+        return encode_objects(objects, layout=model.spec.layout, sequence=sequence)
 
     def _send_to_camera(self, message: object) -> None:
-        if type(message) is EncodeFrame:
-            frame, model = self._pending[-1]
-            if message.is_training_frame:
-                self.camera.training_frames.append(TrainingFrame(frame.pixels, frame.pixels, frame.index, frame.labels))
-            if message.release_cost:
-                objects = select_draw(self._draws, self._scene, frame.timestamp_s)
-                cells = encode_objects(objects, layout=model.spec.layout, sequence=message.sequence)
-                self.driver.apply_input(FrameEncoded(message.tick_number, cells), 0)
-        elif type(message) is DeliverResult:
+        if type(message) is DeliverResult:
             self._deliver_result(message, *self._pending.popleft())
         elif type(message) is CheckModel:  # a thread of low priority could be preempted while it holds the interpreter
             self._checked_model = message.model
@@ -88,7 +91,7 @@ class PrecomputedDevice(Device):
             super()._send_to_camera(message)
 
     def _deliver_result(self, outcome: DeliverResult, frame: Frame, model: Model) -> None:
-        reason, reply, latency_ms = outcome.reason, outcome.reply, (time.monotonic() - frame.deadline_start_s) * 1000
+        reason, reply, latency_ms = outcome.reason, outcome.reply, (time.monotonic() - frame.captured_at_s) * 1000
         if reply is not None and latency_ms > DEADLINE_MS:
             reason, reply = Reason.TIMEOUT, None
         self._on_result(

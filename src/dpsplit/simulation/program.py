@@ -32,7 +32,7 @@ from dpsplit.simulation.approver import run_approver
 from dpsplit.simulation.fault_table import NO_TRIGGER, FaultTable
 from dpsplit.simulation.fleet import DevicePlan, Fleet
 from dpsplit.simulation.frame_bank import CameraKind, build_frame_bank
-from dpsplit.simulation.history import CAPTURE_LEAD_S, INELIGIBLE_REASONS
+from dpsplit.simulation.history import INELIGIBLE_REASONS
 from dpsplit.simulation.layout import Layout, assign_rows
 from dpsplit.simulation.network import DrawRoundTrip, SimulatedNetwork, build_traced_link, build_uniform_link
 from dpsplit.simulation.peer_relay import relay_peer_traffic
@@ -202,7 +202,6 @@ class SimulationProgram:
             runtime,
             camera=Camera(
                 view=CameraView(fps=fps, warp_secret=runtime.credentials.compute_keyed_digest(b"warp")),
-                capture_lead_s=CAPTURE_LEAD_S,
             ),
             on_result=record_result,
             home_edge=self._configuration.edges[plan.district].name,
@@ -214,7 +213,7 @@ class SimulationProgram:
         device.driver.machine.suspend_video_timeout()  # The round of time 0 would omit devices without video.
         if self._scenario.fleet.has_steady_grants:
             device.driver.machine.budget.initial_age_s = STEADY_AGE_S
-        recorder.get_candidates = device.camera.get_candidates
+        recorder.get_candidates = device.results.get_candidates
 
         def submit_unlabelled_frame(frame: Frame) -> None:
             device.submit_frame(frame._replace(labels=None))

@@ -1,7 +1,6 @@
 """An open-loop frame source: the capture schedule never waits for the device."""
 
 import asyncio
-import functools
 import math
 import random
 import time
@@ -9,14 +8,11 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from dpsplit.detector.frames import FRAME_RATE_HZ
+from dpsplit.device.device import RELEASE_WAIT_S
 from dpsplit.device.frames import Frame
-from dpsplit.device.link_messages import StartTicks
-from dpsplit.device.offload_queue import RELEASE_OFFSET_S, REPLY_TIMEOUT_S
-from dpsplit.device.ticker import Ticker
-from dpsplit.device.transitions import FrameDue
+from dpsplit.device.offload_queue import REPLY_TIMEOUT_S
 from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.frame_bank import BankCamera
-from dpsplit.simulation.history import CAPTURE_LEAD_S
 from dpsplit.simulation.recorder import Recorder
 from dpsplit.simulation.scenario import NetworkSettings
 from dpsplit.simulation.timer_wheel import TimerWheel
@@ -45,9 +41,7 @@ class LoadShedder:
     """
 
     def __init__(self, table: FaultTable, host_frame_rate: float, network: NetworkSettings) -> None:
-        slack_s = (
-            REPLY_TIMEOUT_S - CAPTURE_LEAD_S - RELEASE_OFFSET_S - (network.round_trip_ms + network.jitter_ms) / 1000
-        )
+        slack_s = REPLY_TIMEOUT_S - RELEASE_WAIT_S - (network.round_trip_ms + network.jitter_ms) / 1000
         self.slack_s = max(slack_s, _MIN_SLACK_S)
         self._table = table
         self._gain = _LEVEL_CHANGE_PER_S / max(host_frame_rate, _MIN_CONTROL_FRAME_RATE)
@@ -72,9 +66,9 @@ class LoadShedder:
 
 @dataclass(frozen=True)
 class SimulatedCamera:
-    """Frame n has its tick at `phase_s + n / fps`, `CAPTURE_LEAD_S` after its capture. The scene advances in real time.
+    """Frame n is captured at `phase_s + n / fps`. The scene advances in real time.
 
-    A frame is submitted when the `Ticker` requests it. It is recorded as skipped if the ticker or the shedder omits it.
+    A frame is recorded as skipped if the shedder omits it, or if this process stalls until its reply would be late.
     """
 
     scene: BankCamera
@@ -88,16 +82,11 @@ class SimulatedCamera:
 
     async def capture_frames(self, start_monotonic_s: float, duration_s: float) -> None:
         """Capture from now until `duration_s`. Frames that were due while no process ran are not this run's."""
-        # A precomputed frame is submitted when its release is due, and omitted once its reply would probably be late.
-        lead_s = (
-            max(CAPTURE_LEAD_S, self.shedder.slack_s - _EDGE_ALLOWANCE_S) if self.is_precomputed else CAPTURE_LEAD_S
-        )
-        ticker_start_s = start_monotonic_s + (lead_s + RELEASE_OFFSET_S if self.is_precomputed else 0)
-        elapsed_s = time.monotonic() - start_monotonic_s
-        index, frame_count = map(self._count_frames_before, (elapsed_s + CAPTURE_LEAD_S, duration_s))
+        # A precomputed frame is submitted when its release is due.
+        first_due_s = start_monotonic_s + self.phase_s + RELEASE_WAIT_S * self.is_precomputed
+        max_delay_s = self.shedder.slack_s - _EDGE_ALLOWANCE_S
+        index, frame_count = map(self._count_frames_before, (time.monotonic() - start_monotonic_s, duration_s))
         completion = asyncio.get_running_loop().create_future()
-        ticker = Ticker(None, wall_offset_s=-ticker_start_s)
-        ticker.start_ticks(StartTicks(ticker_start_s + self.phase_s + index / self.fps, 1 / self.fps, lead_s))
 
         def skip_frames_before(end_index: int) -> None:
             if (skipped_count := min(end_index, frame_count) - index) > 0:
@@ -105,29 +94,22 @@ class SimulatedCamera:
 
         def schedule_capture() -> None:
             if index < frame_count:
-                self.timers.call_at(ticker.request_at_s, capture_frame)
+                self.timers.call_at(first_due_s + index / self.fps, capture_frame)
             else:
                 completion.set_result(None)
 
-        def capture_frame(early_tick: FrameDue | None = None) -> None:
+        def capture_frame() -> None:
             nonlocal index
             if completion.done():
                 return
             try:
-                ticker.record_encoded_frame(now_s := time.monotonic())
-                tick = early_tick or ticker.take_tick(now_s)
-                assert tick is not None
-                # After a stall, the ticker requests the next tick before a live source would have its frame.
-                if now_s < tick.captured_at_s - lead_s:
-                    self.timers.call_at(tick.captured_at_s - lead_s, functools.partial(capture_frame, tick))
-                    return
-                tick_index = round((tick.timestamp_s - self.phase_s) * self.fps)
-                is_shed = self.shedder.decide_skip(now_s - self.timers.due_at_s) and tick_index == index
-                if is_shed or tick_index > index:
-                    skip_frames_before(tick_index + int(is_shed))
-                if tick_index < frame_count and not is_shed:
-                    self._submit_frame(tick_index, start_monotonic_s)
-                index = tick_index + 1
+                now_s = time.monotonic()
+                timely_index = math.ceil((now_s - max_delay_s - first_due_s) * self.fps)
+                if self.shedder.decide_skip(now_s - self.timers.due_at_s) or timely_index > index:
+                    skip_frames_before(max(timely_index, index + 1))
+                else:
+                    self._submit_frame(index, start_monotonic_s)
+                index = max(timely_index, index + 1)
                 schedule_capture()
             except Exception as error:
                 completion.set_exception(error)
@@ -136,7 +118,7 @@ class SimulatedCamera:
             schedule_capture()
             await completion
         finally:
-            skip_frames_before(self._count_frames_before(time.monotonic() - ticker_start_s))
+            skip_frames_before(self._count_frames_before(time.monotonic() - first_due_s + self.phase_s))
 
     def _submit_frame(self, index: int, start_monotonic_s: float) -> None:
         timestamp_s = self.phase_s + index / self.fps
@@ -147,7 +129,6 @@ class SimulatedCamera:
             start_monotonic_s + timestamp_s,
             clip.frames[position],
             clip.labels[position],
-            age_s=CAPTURE_LEAD_S,
         )
         self.recorder.record_capture(frame, clip.ignore_regions[position])
         start_cpu_time_s = time.thread_time()

@@ -21,7 +21,7 @@ from dpsplit.simulation.checker.fault_impact import RECOVERY_LIMIT_S, EligibleFr
 from dpsplit.simulation.checker.summary import count_in_bins
 from dpsplit.simulation.checker.timing import add_milestone
 from dpsplit.simulation.feed_observer import DeviceObservations
-from dpsplit.simulation.history import CAPTURE_LEAD_S, INELIGIBLE_REASONS, FaultRecord, RunRecord
+from dpsplit.simulation.history import INELIGIBLE_REASONS, FaultRecord, RunRecord
 from dpsplit.simulation.recorded_events import CallAnswered, CallStarted, ReleaseSampled, ResultSampled
 from dpsplit.simulation.scenario import STOPPING_ACTIONS
 from dpsplit.simulation.trace import MAX_TIMELY_ROUND_TRIP_S
@@ -77,7 +77,7 @@ def _add_frames(history: DeviceHistory, run: ProcessRun) -> EligibleFrames:
     results = join_records(run.results, "frame_index", captures["frame_index"])
     times_s = captures["value"] - run_record.start_monotonic_s
     has_result, is_offloaded = results["kind"] > 0, results["status"] == 1
-    latencies_ms = (results["time_s"] - captures["value"] + CAPTURE_LEAD_S) * 1000
+    latencies_ms = (results["time_s"] - captures["value"]) * 1000
     pauses = [fault for fault in history.own_faults if fault.action in STOPPING_ACTIONS]
     is_timed = has_result & ~history.is_during(captures["value"], pauses, margin_s=_PAUSE_MARGIN_S)
     is_eligible = ~run.has_reason(results, *INELIGIBLE_REASONS)

@@ -3,10 +3,11 @@
 import numpy as np
 
 from dpsplit.detector.replies import get_activity
+from dpsplit.device.device import RELEASE_WAIT_S
 from dpsplit.device.events import CostChosen, StatusObserved
 from dpsplit.device.frames import Reason
-from dpsplit.device.offload_queue import RELEASE_OFFSET_S, REPLY_TIMEOUT_S
 from dpsplit.device.overload_backoff import MAX_RECOVERY_S
+from dpsplit.device.state_machine import MAX_SLOT_DELAY_S
 from dpsplit.privacy.controller import NoiseController
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.layout import get_layout
@@ -21,7 +22,6 @@ from dpsplit.simulation.checker.device_history import (
     is_first_occurrence,
     join_records,
 )
-from dpsplit.simulation.history import CAPTURE_LEAD_S
 from dpsplit.simulation.recorded_events import ReleaseSampled, ScoresSampled
 from dpsplit.simulation.recorder_network import compute_body_digest
 
@@ -94,15 +94,15 @@ def _check_schedule(run: ProcessRun) -> None:
     has_new_session = session_times_s.searchsorted(results["time_s"]) > session_times_s.searchsorted(releases["time_s"])
     may_stay_unsent = run.has_reason(results, Reason.EDGE_UNREACHABLE, Reason.OFFLOADING_STOPPED)
     may_stay_unsent |= has_new_session | (results["kind"] == 0)
-    is_timely = np.where(first_sent["kind"] > 0, offsets_s >= RELEASE_OFFSET_S - _TIMER_RESOLUTION_S, may_stay_unsent)
+    is_timely = np.where(first_sent["kind"] > 0, offsets_s >= RELEASE_WAIT_S - _TIMER_RESOLUTION_S, may_stay_unsent)
     detail = "the release of frame {} left before the fixed offset, or was withheld from an open session"
     run.check_items("P5", frame_indexes, is_timely, detail)
     unreleased = run.results[~find_first_indexes(frame_indexes, run.results["frame_index"])[1]]
-    tick_delays_s = unreleased["value"] / 1000 - CAPTURE_LEAD_S
-    is_overdue = run.has_reason(unreleased, Reason.DEVICE_OVERLOADED) & (tick_delays_s > REPLY_TIMEOUT_S)
+    slot_delays_s = unreleased["value"] / 1000 - RELEASE_WAIT_S
+    is_overdue = run.has_reason(unreleased, Reason.DEVICE_OVERLOADED) & (slot_delays_s > MAX_SLOT_DELAY_S)
     refusal_times_s = np.append(-np.inf, run.replies["time_s"][run.replies["status"] == Status.OVERLOADED])
     refused_at_s = refusal_times_s[refusal_times_s.searchsorted(unreleased["time_s"]) - 1]
-    is_after_refusal = unreleased["time_s"] - tick_delays_s < refused_at_s + MAX_RECOVERY_S
+    is_after_refusal = unreleased["time_s"] - slot_delays_s < refused_at_s + MAX_RECOVERY_S
     is_backoff = run.has_reason(unreleased, Reason.EDGE_OVERLOADED) & is_after_refusal
     has_public_reason = run.has_reason(unreleased, *_REASONS_WITHOUT_RELEASE) | is_overdue | is_backoff
     detail = "frame {[frame_index]} has no release, and no reason that is independent of its content"

@@ -10,7 +10,6 @@ from dpsplit.simulation.checker.device_history import (
     find_first_indexes,
     join_records,
 )
-from dpsplit.simulation.history import CAPTURE_LEAD_S
 from dpsplit.simulation.scenario import DISK_ACTIONS, STOPPING_ACTIONS, Action
 
 # A release counts as ignored if the same session answers one that was sent at least this much later.
@@ -56,8 +55,8 @@ def _check_labels(run: ProcessRun) -> None:
     replies = join_records(accepted, "body_digest", offloaded["body_digest"] ^ releases["sequence"])
     has_reply = (releases["kind"] > 0) & (replies["kind"] > 0) & (replies["time_s"] <= offloaded["time_s"])
     run.check_items("D4", indexes, has_reply, "frame {} is offloaded without an edge's reply to its release")
-    tick_times_s = join_records(run.captures, "frame_index", indexes)["value"]
-    reply_latencies_ms = (replies["time_s"] - tick_times_s + CAPTURE_LEAD_S) * 1000
+    capture_times_s = join_records(run.captures, "frame_index", indexes)["value"]
+    reply_latencies_ms = (replies["time_s"] - capture_times_s) * 1000
     is_on_time = np.maximum(reply_latencies_ms, offloaded["value"]) <= DEADLINE_MS
     run.check_items("D2", indexes, is_on_time, f"frame {{}} is delivered as offloaded after {DEADLINE_MS} ms")
 

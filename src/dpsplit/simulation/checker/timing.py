@@ -11,7 +11,7 @@ from dpsplit.protocol.datagrams import DEADLINE_MS, Status
 from dpsplit.simulation.checker.device_history import DeviceHistory, ProcessRun, get_end_s, join_records
 from dpsplit.simulation.checker.fault_impact import get_fault_key
 from dpsplit.simulation.checker.summary import Summary, count_in_bins
-from dpsplit.simulation.history import CAPTURE_LEAD_S, FaultRecord
+from dpsplit.simulation.history import FaultRecord
 from dpsplit.simulation.recorded_events import ChannelClosed, RunStarted
 
 PHASE_BIN_MS = 0.5
@@ -43,7 +43,7 @@ def _add_phases(history: DeviceHistory, run: ProcessRun) -> None:
     sent = run.first_transmissions
     answers = run.first_answers
     frame_indexes = join_records(run.releases, "sequence", sent["sequence"])["frame_index"]
-    captured_at_s = join_records(run.captures, "frame_index", frame_indexes)["value"] - CAPTURE_LEAD_S
+    captured_at_s = join_records(run.captures, "frame_index", frame_indexes)["value"]
     add_durations("phase/capture_to_send", (sent["time_s"] - captured_at_s) * 1000)
     is_answered = answers["kind"] > 0
     is_served = is_answered & (answers["status"] == Status.OK)

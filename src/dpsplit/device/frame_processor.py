@@ -1,0 +1,99 @@
+"""The pixel work of one camera, frame by frame. Everything here derives from clean frames."""
+
+import collections
+import logging
+import math
+import time
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from dpsplit.detector.boxes import compute_local_boxes
+from dpsplit.detector.camera_detector import CameraDetector
+from dpsplit.detector.frames import Boxes
+from dpsplit.detector.model import Model
+from dpsplit.detector.sampling import CameraImage
+from dpsplit.device.frames import Frame
+from dpsplit.device.link_messages import FrameDetected, SlotTiming
+from dpsplit.device.network_pacer import NetworkPacer
+from dpsplit.device.problem_log import ProblemLog
+from dpsplit.device.training_data import TrainingFrame
+from dpsplit.privacy.emission import EmittedObjects, Observation
+
+_logger = logging.getLogger(__name__)
+
+
+class ProcessedFrame(NamedTuple):
+    frame: Frame
+    slot_number: int | None  # None if it has no slot, or takes the next one
+    model: Model
+    candidates: Boxes
+    boxes: Boxes  # the local result
+    objects: EmittedObjects | None  # None for a repeated frame
+
+    def build_message(self, timing: SlotTiming | None) -> FrameDetected:
+        timestamp_s = self.frame.timestamp_s if self.frame.has_source_time else None
+        return FrameDetected(self.frame.index, self.slot_number, timestamp_s, self.model.digest, self.objects, timing)
+
+
+class FrameProcessor:
+    """One thread calls `process_frame`. Any thread may call the other methods.
+
+    With a `pacer`, frames skip the network while the CPU is too slow for all of them.
+    """
+
+    def __init__(self, detector: CameraDetector, pacer: NetworkPacer | None = None) -> None:
+        self.detector = detector
+        self._pacer = pacer
+        self._models: collections.deque[tuple[int, Model]] = collections.deque()  # with their first slots' numbers
+        self._training_times_s: list[float] = []
+        self.training_frames: list[TrainingFrame] = []
+        self._previous_pixels: CameraImage | None = None
+        self._timestamp_s = -math.inf
+        self._thread_time_s: float | None = None  # at the end of the previous frame
+        self._problems = ProblemLog(_logger)
+
+    def queue_model(self, model: Model, first_slot_number: int) -> None:
+        self._models.append((first_slot_number, model))
+
+    def collect_training_frames(self, times_s: Sequence[float]) -> None:
+        """Keep the first frame from each of these times on."""
+        self._training_times_s = list(times_s)
+
+    def discard_training_frames(self) -> None:
+        self._training_times_s = []
+        self.training_frames = []
+
+    def process_frame(self, frame: Frame, slot_number: int | None) -> ProcessedFrame:
+        """A call of the Python interface, which has no `slot_number` yet, gets the newest model."""
+        is_call = slot_number is None and frame.assignment is None
+        while self._models and (is_call or (slot_number is not None and self._models[0][0] <= slot_number)):
+            self.detector.load_model(self._models.popleft()[1])
+        self._timestamp_s = max(frame.timestamp_s, self._timestamp_s)
+        observation = self._observe_frame(frame)
+        self._keep_training_frame(frame)
+        objects = None if frame.is_repeated else self.detector.draw_objects(observation)
+        boxes = compute_local_boxes(observation.candidates)
+        return ProcessedFrame(frame, slot_number, self.detector.model, observation.candidates, boxes, objects)
+
+    def _observe_frame(self, frame: Frame) -> Observation:
+        """The pacer gets the detection's duration and this thread's other CPU time, but no wait for the source."""
+        if self._pacer is None:
+            return self.detector.observe_frame(frame.pixels, timestamp_s=self._timestamp_s)
+        other_cpu_s = 0.0 if self._thread_time_s is None else time.thread_time() - self._thread_time_s
+        start_s = time.monotonic()
+        if self._pacer.admit_frame(self._timestamp_s):
+            observation = self.detector.observe_frame(frame.pixels, timestamp_s=self._timestamp_s)
+        else:
+            self._problems.log_problem("the CPU is too slow to detect in every frame; some boxes follow earlier ones")
+            observation = self.detector.shift_observation(frame.pixels, timestamp_s=self._timestamp_s)
+        self._pacer.record_work(other_cpu_s + time.monotonic() - start_s)
+        self._thread_time_s = time.thread_time()
+        return observation
+
+    def _keep_training_frame(self, frame: Frame) -> None:
+        times_s = self._training_times_s
+        if times_s and times_s[0] <= time.monotonic() and self._previous_pixels is not None:
+            del times_s[0]
+            previous_pixels, pixels = map(self.detector.mask_frame, (self._previous_pixels, frame.pixels))
+            self.training_frames.append(TrainingFrame(previous_pixels, pixels, frame.index, frame.labels))
+        self._previous_pixels = frame.pixels

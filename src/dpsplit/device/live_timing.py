@@ -1,0 +1,82 @@
+"""What the camera's process tells the link about a live source's schedule. No I/O.
+
+The planned slots and their rounded anchor reach the link's schedule directly. The measured timing depends on pixels,
+so it reaches the schedule only through the mechanism.
+"""
+
+import collections
+import math
+
+from dpsplit.camera.video_schedule import SlotAssignment
+from dpsplit.device.link_messages import PlanSlots, SlotTiming
+from dpsplit.device.offload_queue import REPLY_TIMEOUT_S
+
+_ANCHOR_STEP_S = 0.02  # an arrival time reaches the link without noise only in these steps
+_WINDOW_COUNT = 300  # frames
+_UNCOVERED_COUNT = 1  # of the window's frames that a timely wait could cover, this many may miss their slots
+_MARGIN_S = 0.002
+_RESPONSE_MARGIN_S = 0.003  # for replies that take longer than the mean
+# Behind a short round trip, the wait grows by half of the time that exceeds the first value, up to the second.
+_MIN_SPARE_S = 0.04
+_MAX_EXTRA_WAIT_S = 0.025
+# A camera needs a longer wait than the deadline leaves if this many of its last frames do, and some of the very last.
+_MIN_LATE_COUNT = 24
+_LATE_WINDOW_COUNT = 150
+_MIN_RECENT_LATE_COUNT = 4
+_RECENT_COUNT = 30
+_UPDATE_INTERVAL_COUNT = 4
+
+
+class LiveTiming:
+    """Chooses the wait from a frame's capture to the time at which the link reads its cells.
+
+    The wait covers nearly all frames whose replies can be on time. A rare later frame loses only its own slot.
+
+    If many frames are later, the wait covers them too, since they would otherwise be missing from the counts.
+    """
+
+    def __init__(self) -> None:
+        self._delays_s: collections.deque[float] = collections.deque(maxlen=_WINDOW_COUNT)
+        self._frame_count = 0
+        self._planned_number = -1
+        self.response_time_s = 0.0  # from a slot to its reply
+        self._wait_s = 0.0
+        self.is_late = False  # the wait is too long for the deadline
+        self.is_camera_late = False  # and the frames' delays take more of it than the replies do
+
+    def build_plan(self, assignment: SlotAssignment) -> PlanSlots | None:
+        """Return the planned slots that the link lacks, if there are any."""
+        slots = tuple(slot for slot in assignment.planned_slots if slot.number > self._planned_number)
+        if not slots:
+            return None
+        self._planned_number = slots[-1].number
+        return PlanSlots(slots, math.ceil(assignment.offset_s / _ANCHOR_STEP_S) * _ANCHOR_STEP_S)
+
+    def observe_frame(self, assignment: SlotAssignment, ready_at_s: float) -> SlotTiming | None:
+        """Take the time at which a frame's cells are ready, and return the timing that the link should have."""
+        if assignment.slot is None:
+            return None
+        captured_at_s = assignment.slot.time_s + assignment.offset_s
+        self._update_wait(ready_at_s - captured_at_s)
+        return SlotTiming(assignment.slot.time_s, captured_at_s, self._wait_s)
+
+    def _update_wait(self, delay_s: float) -> None:
+        self._delays_s.append(delay_s)
+        self._frame_count += 1
+        if self._frame_count % _UPDATE_INTERVAL_COUNT != 1 and delay_s + _MARGIN_S <= self._wait_s:
+            return
+        max_wait_s = REPLY_TIMEOUT_S - _RESPONSE_MARGIN_S - self.response_time_s
+        delays_s = list(self._delays_s)
+        recent_delays_s = delays_s[-_RECENT_COUNT:]
+        timely_delays_s = sorted(each for each in delays_s if each <= max_wait_s)
+        self.is_late = not timely_delays_s or (
+            sum(each > max_wait_s for each in recent_delays_s) >= _MIN_RECENT_LATE_COUNT
+            and sum(each > max_wait_s for each in delays_s[-_LATE_WINDOW_COUNT:]) >= _MIN_LATE_COUNT
+        )
+        self.is_camera_late = False
+        if self.is_late:
+            self._wait_s = sorted(recent_delays_s)[-_UNCOVERED_COUNT - 1 :][0] + _MARGIN_S
+            self.is_camera_late = len(delays_s) >= _MIN_LATE_COUNT and self._wait_s > REPLY_TIMEOUT_S / 2
+            return
+        wait_s = min(timely_delays_s[-_UNCOVERED_COUNT - 1 :][0] + _MARGIN_S, max_wait_s)
+        self._wait_s = wait_s + min(max(max_wait_s - wait_s - _MIN_SPARE_S, 0) / 2, _MAX_EXTRA_WAIT_S)
