@@ -2,6 +2,7 @@
 
 import math
 
+import numpy as np
 from numba import types
 from numpy import float32
 
@@ -17,15 +18,50 @@ def ramp_value(value: float, limits: tuple[float, float]) -> float:
 
 
 @compile_inline
+def measure_area(boxes: Array, index: int) -> float:
+    return float((boxes[index, 2] - boxes[index, 0]) * (boxes[index, 3] - boxes[index, 1]))
+
+
+@compile_inline
+def measure_intersection(boxes: Array, index: int, other_boxes: Array, other_index: int) -> float:
+    width = min(boxes[index, 2], other_boxes[other_index, 2]) - max(boxes[index, 0], other_boxes[other_index, 0])
+    height = min(boxes[index, 3], other_boxes[other_index, 3]) - max(boxes[index, 1], other_boxes[other_index, 1])
+    return float(max(width, float32(0)) * max(height, float32(0)))
+
+
+@compile_inline
 def measure_overlap(boxes: Array, index: int, other_boxes: Array, other_index: int) -> float:
     """Return the intersection of two boxes, relative to the geometric mean of their areas."""
-    x0, y0, x1, y1 = boxes[index, 0], boxes[index, 1], boxes[index, 2], boxes[index, 3]
-    left, top = other_boxes[other_index, 0], other_boxes[other_index, 1]
-    right, bottom = other_boxes[other_index, 2], other_boxes[other_index, 3]
-    width = min(x1, right) - max(x0, left)
-    height = min(y1, bottom) - max(y0, top)
-    if not (width > 0 and height > 0):
+    intersection = measure_intersection(boxes, index, other_boxes, other_index)
+    if not intersection > 0:
         return 0.0
-    area = (x1 - x0) * (y1 - y0) + float32(1e-6)
-    other_area = (right - left) * (bottom - top) + float32(1e-6)
-    return float(width * height / math.sqrt(area * other_area))
+    return intersection / math.sqrt(
+        (measure_area(boxes, index) + 1e-6) * (measure_area(other_boxes, other_index) + 1e-6)
+    )
+
+
+@compile_inline
+def is_row_finite(rows: Array, index: int) -> bool:
+    is_finite = True
+    for column in range(rows.shape[1]):
+        is_finite &= math.isfinite(rows[index, column])
+    return is_finite
+
+
+@compile_inline
+def order_by_score(candidates: Array, min_score: float) -> Array:
+    """Return the indexes of the finite rows with at least `min_score`, by descending score.
+
+    The insertion sort is stable, and takes linear time on the network's output, which has this order already.
+    """
+    indexes = np.empty(len(candidates), np.int64)
+    count = 0
+    for index in range(len(candidates)):
+        if is_row_finite(candidates, index) and candidates[index, 4] >= float32(min_score):
+            position = count
+            while position and candidates[indexes[position - 1], 4] < candidates[index, 4]:
+                indexes[position] = indexes[position - 1]
+                position -= 1
+            indexes[position] = index
+            count += 1
+    return indexes[:count]

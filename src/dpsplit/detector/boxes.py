@@ -1,11 +1,11 @@
 """Operations on detections, which are rows of (x0, y0, x1, y1, score, class index)."""
 
-import operator
-
 import numpy as np
+from numba import types
 
+from dpsplit.detector.box_kernels import ROWS, measure_area, measure_intersection, order_by_score
+from dpsplit.detector.compilation import Array, compile_inline, compile_kernel, describe_input
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, Boxes
-from dpsplit.detector.overlap import compute_iou
 from dpsplit.detector.replies import TRACK_ID_MODULUS, decode_reply
 
 MIN_SCORE = 0.03
@@ -13,41 +13,87 @@ MAX_OVERLAP = 0.45
 NO_TRACK = -1
 _MIN_TRACK_OVERLAP = 0.15  # a reply's box is coarse: it has passed through the jitter and the grid
 _MAX_CORNERS = (FRAME_WIDTH, FRAME_HEIGHT) * 2  # the upper limits of (x0, y0, x1, y1)
-# The IoU exceeds MAX_OVERLAP if the intersection exceeds this fraction of the sum of both areas.
-_AREA_FACTOR = MAX_OVERLAP / (1 + MAX_OVERLAP)
+_EMPTY_REPLY = decode_reply(b"")
 
 
-def merge_candidates(candidates: Boxes) -> Boxes:
+@compile_inline
+def _measure_iou(boxes: Array, index: int, other_boxes: Array, other_index: int) -> float:
+    intersection = measure_intersection(boxes, index, other_boxes, other_index)
+    if not intersection:
+        return 0.0
+    return intersection / (measure_area(boxes, index) + measure_area(other_boxes, other_index) - intersection)
+
+
+@compile_kernel(ROWS, types.float64)
+def _merge_rows(candidates: Array, min_score: float) -> Array:
+    leaders = np.empty(len(candidates), np.int64)  # the best candidate of each box
+    sums = np.zeros((len(candidates), 5))  # of the weighted corners, and of the weights
+    box_count = 0
+    for index in order_by_score(candidates, min_score):
+        box_index = 0
+        while box_index < box_count and not (
+            candidates[index, 5] == candidates[leaders[box_index], 5]
+            and _measure_iou(candidates, index, candidates, leaders[box_index]) > MAX_OVERLAP
+        ):
+            box_index += 1
+        if box_index == box_count:
+            leaders[box_index] = index
+            box_count += 1
+        weight = np.float64(candidates[index, 4]) ** 2
+        for column in range(4):
+            sums[box_index, column] += weight * candidates[index, column]
+        sums[box_index, 4] += weight
+    boxes = np.empty((box_count, 6), np.float32)
+    for box_index in range(box_count):
+        for column in range(4):
+            boxes[box_index, column] = min(max(sums[box_index, column] / sums[box_index, 4], 0), _MAX_CORNERS[column])
+        boxes[box_index, 4] = candidates[leaders[box_index], 4]
+        boxes[box_index, 5] = candidates[leaders[box_index], 5]
+    return boxes
+
+
+def merge_candidates(candidates: Boxes, min_score: float = 0.0) -> Boxes:
     """Apply greedy non-maximum suppression within each class, and return the clipped boxes by descending score.
 
     A box is the mean of the candidates that it suppresses, weighted by their squared scores, which must be positive.
-    Plain Python takes half the time of NumPy's many calls on cold caches.
+    A row with a value that is not finite is no candidate.
     """
-    clusters: list[tuple[float, float, float, float, float, float, float, list[float]]] = []
-    for x0, y0, x1, y1, score, class_index in sorted(candidates.tolist(), key=operator.itemgetter(4), reverse=True):
-        area, weight = (x1 - x0) * (y1 - y0) * _AREA_FACTOR, score * score
-        for left, top, right, bottom, _, leader_class, leader_area, sums in clusters:  # noqa: B007
-            if x0 < right and left < x1 and y0 < bottom and top < y1 and class_index == leader_class:
-                width = (x1 if x1 < right else right) - (x0 if x0 > left else left)
-                if width * ((y1 if y1 < bottom else bottom) - (y0 if y0 > top else top)) > area + leader_area:
-                    break
-        else:
-            clusters.append((x0, y0, x1, y1, score, class_index, area, sums := [0.0] * 5))
-        sums[0] += weight * x0
-        sums[1] += weight * y0
-        sums[2] += weight * x1
-        sums[3] += weight * y1
-        sums[4] += weight
-    rows = [
-        [*(min(max(total / sums[4], 0), limit) for total, limit in zip(sums, _MAX_CORNERS, strict=False)), *labels]
-        for _, _, _, _, *labels, _, sums in clusters
-    ]
-    return np.array(rows, np.float32).reshape(-1, 6)
+    boxes: Boxes = _merge_rows(np.ascontiguousarray(candidates, np.float32), min_score)
+    return boxes
 
 
 def compute_local_boxes(candidates: Boxes) -> Boxes:
     """Return rows of (x0, y0, x1, y1, score, class index) by descending score. `candidates` may hold any values."""
-    return merge_candidates(candidates[(candidates[:, 4] >= MIN_SCORE) & np.isfinite(candidates).all(1)])
+    return merge_candidates(candidates, MIN_SCORE)
+
+
+@compile_kernel(ROWS, ROWS, describe_input(types.int64, 1))
+def _attach_tracks(local_boxes: Array, tracks: Array, track_ids: Array) -> Array:
+    boxes = np.empty((len(local_boxes), 7), np.float32)
+    affinities = np.zeros((len(boxes), len(tracks)))
+    for index in range(len(boxes)):
+        for column in range(6):
+            boxes[index, column] = local_boxes[index, column]
+        boxes[index, 6] = NO_TRACK
+        for track_index in range(len(tracks)):
+            overlap = _measure_iou(boxes, index, tracks, track_index)
+            if overlap >= _MIN_TRACK_OVERLAP and boxes[index, 5] == tracks[track_index, 5]:
+                affinities[index, track_index] = overlap * tracks[track_index, 4] * boxes[index, 4]
+    is_taken = np.zeros(len(tracks), np.bool_)
+    for _ in range(len(tracks)):
+        best_affinity = 0.0
+        best_index = best_track_index = 0
+        for index in range(len(boxes)):
+            for track_index in range(len(tracks) if boxes[index, 6] == NO_TRACK else 0):
+                if affinities[index, track_index] > best_affinity and not is_taken[track_index]:
+                    best_affinity = affinities[index, track_index]
+                    best_index = index
+                    best_track_index = track_index
+        if not best_affinity:
+            break
+        is_taken[best_track_index] = True
+        boxes[best_index, 6] = track_ids[best_track_index] % TRACK_ID_MODULUS  # float32 cannot hold a whole one
+    return boxes
 
 
 def fuse_reply(local_boxes: Boxes, reply: bytes | None) -> Boxes:
@@ -56,17 +102,6 @@ def fuse_reply(local_boxes: Boxes, reply: bytes | None) -> Boxes:
     The local boxes come from the clean frame, so no reply changes one. Raising the scores of tracked boxes lowered the
     accuracy on real cameras (journal/fusion.md).
     """
-    boxes = np.full((len(local_boxes), 7), NO_TRACK, np.float32)
-    boxes[:, :6] = local_boxes
-    if not (reply and len(boxes)):
-        return boxes
-    tracks, track_ids, _ = decode_reply(reply)
-    overlaps = compute_iou(boxes[:, None], tracks) * (boxes[:, 5:6] == tracks[:, 5])
-    affinities = overlaps * (overlaps >= _MIN_TRACK_OVERLAP) * tracks[:, 4] * boxes[:, 4:5]
-    for _ in range(min(affinities.shape)):
-        box_index, track_index = divmod(int(affinities.argmax()), len(tracks))
-        if affinities[box_index, track_index] <= 0:
-            break
-        affinities[box_index] = affinities[:, track_index] = 0
-        boxes[box_index, 6] = track_ids[track_index] % TRACK_ID_MODULUS  # float32 cannot hold a whole one
+    tracks, track_ids, _ = decode_reply(reply) if reply and len(local_boxes) else _EMPTY_REPLY
+    boxes: Boxes = _attach_tracks(np.ascontiguousarray(local_boxes, np.float32), tracks, track_ids)
     return boxes

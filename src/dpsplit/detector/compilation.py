@@ -16,7 +16,13 @@ Array: TypeAlias = Any
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 
 # The files whose functions and constants the kernels of other files use.
-_SOURCE_PATTERNS = ("detector/compilation.py", "detector/box_kernels.py", "detector/frames.py", "detector/images.py")
+_SOURCE_PATTERNS = (
+    "detector/compilation.py",
+    "detector/box_kernels.py",
+    "detector/frames.py",
+    "detector/images.py",
+    "detector/replies.py",
+)
 # A sum may change its order, which lets LLVM vectorize it. NaN and infinity keep their meaning.
 _OPTIONS: dict[str, Any] = {"error_model": "numpy", "fastmath": {"reassoc", "nsz"}, "no_cfunc_wrapper": True}
 _INLINE_OPTIONS: dict[str, Any] = {"forceinline": True, "no_cpython_wrapper": True}

@@ -1,10 +1,14 @@
 """The outputs of the network, as training and inference share them, and the box candidates that they encode."""
 
 import functools
+import math
 
 import numpy as np
+from numba import types
 from numpy.typing import NDArray
 
+from dpsplit.detector.box_kernels import ROWS
+from dpsplit.detector.compilation import Array, compile_kernel, describe_input
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, Boxes
 
 # The network predicts on three grids, in this order and each row by row. Distances are in box coordinates.
@@ -30,10 +34,47 @@ def list_positions(top: int = 0, bottom: int = FRAME_HEIGHT) -> list[NDArray[np.
     for stride in LEVEL_STRIDES:
         rows, columns = np.indices(((bottom - top) // stride, FRAME_WIDTH // stride)).reshape(2, -1)
         levels.append(stride * np.column_stack([columns + 0.5, top / stride + rows + 0.5, np.ones(len(rows))]))
-    return np.hsplit(np.concatenate(levels).astype(np.float32), [2])
+    return [part.copy() for part in np.hsplit(np.concatenate(levels).astype(np.float32), [2])]
 
 
 CENTERS, STRIDES = list_positions()
+
+
+@compile_kernel(describe_input(types.uint8, 2), ROWS, ROWS, types.int64, types.float64, types.int64)
+def _decode_codes(
+    codes: Array, centers: Array, strides: Array, class_count: int, min_score: float, max_count: int
+) -> Array:
+    """A counting sort. Among equal scores, a higher class and then a later position come first."""
+    min_code = 0
+    while min_code < len(_SCORES) and _SCORES[min_code] < min_score:
+        min_code += 1
+    next_rows = np.zeros(len(_SCORES), np.int64)  # by code: first its count, and then the row of its next candidate
+    for position in range(len(codes)):
+        for class_index in range(class_count):
+            if codes[position, BOX_VALUE_COUNT + class_index] >= min_code:
+                next_rows[codes[position, BOX_VALUE_COUNT + class_index]] += 1
+    total_count = 0
+    for code in range(len(_SCORES) - 1, -1, -1):
+        count = next_rows[code]
+        next_rows[code] = total_count
+        total_count += count
+    candidates = np.empty((min(total_count, max_count), 6), np.float32)
+    for class_index in range(class_count - 1, -1, -1):
+        for position in range(len(codes) - 1, -1, -1):
+            code = codes[position, BOX_VALUE_COUNT + class_index]
+            if code < min_code or next_rows[code] >= max_count:
+                continue
+            row = next_rows[code]
+            next_rows[code] += 1
+            stride = strides[position, 0]
+            for axis in range(2):
+                size = BASE_SIZE * stride * math.exp(LOG_SIZE_GAIN * _CODE_VALUES[codes[position, 2 + axis]])
+                shift = _CODE_VALUES[codes[position, axis]] * (BASE_SHIFT * stride + RELATIVE_SHIFT * size)
+                candidates[row, axis] = centers[position, axis] + shift - size / 2
+                candidates[row, 2 + axis] = centers[position, axis] + shift + size / 2
+            candidates[row, 4] = _SCORES[code]
+            candidates[row, 5] = class_index
+    return candidates
 
 
 def decode_candidates(
@@ -45,13 +86,8 @@ def decode_candidates(
     rows: tuple[int, int] = (0, FRAME_HEIGHT),
 ) -> Boxes:
     """Return the best pairs of a position and a class in `codes` (positions, values), by descending score."""
-    score_codes = codes[:, BOX_VALUE_COUNT : BOX_VALUE_COUNT + class_count].T.ravel()
-    (indexes,) = (score_codes >= int(_SCORES.searchsorted(min_score))).nonzero()
-    indexes = indexes[score_codes[indexes].argsort(kind="stable")[: -max_count - 1 : -1]]
-    classes, positions = np.divmod(indexes, len(codes))
-    centers, strides = (array[positions] for array in list_positions(*rows))
-    values = _CODE_VALUES.take(codes[positions, :BOX_VALUE_COUNT])
-    sizes = BASE_SIZE * strides * np.exp(LOG_SIZE_GAIN * values[:, 2:])
-    shifts = values[:, :2] * (BASE_SHIFT * strides + RELATIVE_SHIFT * sizes)
-    corners, scores = centers + shifts - sizes / 2, _SCORES.take(score_codes[indexes])
-    return np.column_stack([corners, corners + sizes, scores, classes]).astype(np.float32)
+    centers, strides = list_positions(*rows)
+    if len(codes) != len(centers) or codes.shape[1] < BOX_VALUE_COUNT + class_count:
+        raise ValueError(f"codes must have {len(centers)} rows and {class_count} class columns, got {codes.shape}")
+    candidates: Boxes = _decode_codes(np.ascontiguousarray(codes), centers, strides, class_count, min_score, max_count)
+    return candidates

@@ -3,10 +3,12 @@
 import math
 
 import numpy as np
+from numba import types
 from numpy.typing import NDArray
 
+from dpsplit.detector.box_kernels import ROWS, measure_overlap, order_by_score, ramp_value
+from dpsplit.detector.compilation import Array, compile_kernel
 from dpsplit.detector.frames import Boxes
-from dpsplit.privacy.emission import compute_overlaps, compute_ramp
 
 _SNAPSHOT_COUNT, _SNAPSHOT_INTERVAL_S = 5, 1.0
 _MAX_SNAPSHOT_BOX_COUNT = 64
@@ -15,28 +17,50 @@ _SCORE_RANGE, _OVERLAP_RANGE = (0.2, 0.3), (0.65, 0.85)
 _MATCH_RANGE = (0.45, 0.75)  # the fraction of the snapshots that have a box in the same position
 
 
+@compile_kernel(ROWS, types.float32[:, :, ::1], types.int64)
+def _measure_stillness(candidates: Array, snapshots: Array, replaced_index: int) -> Array:
+    """Afterwards store the best candidates in the snapshot `replaced_index`, unless that is negative."""
+    stillness = np.zeros(len(candidates), np.float32)
+    indexes = order_by_score(candidates, _SCORE_RANGE[0])
+    for snapshot in snapshots:
+        box_count = 0
+        while box_count < len(snapshot) and snapshot[box_count, 4] > 0:
+            box_count += 1
+        for index in indexes:
+            support = 0.0
+            for other in range(box_count):
+                overlap = measure_overlap(candidates, index, snapshot, other)
+                support = max(support, ramp_value(overlap, _OVERLAP_RANGE) * snapshot[other, 4])
+            stillness[index] += support / len(snapshots)
+    for index in indexes:
+        stillness[index] = ramp_value(stillness[index], _MATCH_RANGE) * ramp_value(candidates[index, 4], _SCORE_RANGE)
+    if replaced_index >= 0:
+        for row in range(snapshots.shape[1]):
+            snapshots[replaced_index, row, 4] = 0
+            if row < len(indexes):
+                for column in range(4):
+                    snapshots[replaced_index, row, column] = candidates[indexes[row], column]
+                snapshots[replaced_index, row, 4] = ramp_value(candidates[indexes[row], 4], _SCORE_RANGE)
+    return stillness
+
+
 class StillnessMonitor:
     """Compares the candidates with snapshots of the last seconds. Only the timestamps decide which frames those are."""
 
     def __init__(self) -> None:
-        self._snapshots = np.zeros((_SNAPSHOT_COUNT, _MAX_SNAPSHOT_BOX_COUNT, 5), np.float32)  # boxes and weights
-        self._snapshot_s, self._box_count = -math.inf, 1
+        # Rows of a box and its weight, by descending weight.
+        self._snapshots = np.zeros((_SNAPSHOT_COUNT, _MAX_SNAPSHOT_BOX_COUNT, 5), np.float32)
+        self._snapshot_s = -math.inf
+        self._snapshot_index = 0
 
     def measure_candidates(self, candidates: Boxes, timestamp_s: float) -> NDArray[np.float32]:
         """Return a value from 0 to 1 for each candidate. Among competitors, the highest one counts."""
-        is_valid = (candidates[:, 4] > _SCORE_RANGE[0]) & np.isfinite(candidates).all(1)
-        rows, stillness = candidates[is_valid, :5].clip(-1e3, 1e3), np.zeros(len(candidates), np.float32)
-        rows[:, 4] = compute_ramp(rows[:, 4], _SCORE_RANGE)
         if timestamp_s < self._snapshot_s:
             self._snapshots[:] = 0
-        if len(rows):
-            earlier = self._snapshots[:, : self._box_count].reshape(-1, 5)
-            supports = compute_ramp(compute_overlaps(earlier, rows), _OVERLAP_RANGE) * earlier[:, 4:]
-            matches = supports.reshape(_SNAPSHOT_COUNT, -1, len(rows)).max(1).mean(0)
-            stillness[is_valid] = compute_ramp(matches, _MATCH_RANGE) * rows[:, 4]
+        replaced_index = -1
         if abs(timestamp_s - self._snapshot_s) >= _SNAPSHOT_INTERVAL_S:
-            rows = rows[(-candidates[is_valid, 4]).argsort()[:_MAX_SNAPSHOT_BOX_COUNT]]
-            self._snapshots = np.roll(self._snapshots, 1, 0)
-            self._snapshots[0], self._snapshots[0, : len(rows)] = 0, rows
-            self._snapshot_s, self._box_count = timestamp_s, max(1, int(self._snapshots.any(2).sum(1).max()))
+            self._snapshot_s = timestamp_s
+            replaced_index = self._snapshot_index = (self._snapshot_index + 1) % _SNAPSHOT_COUNT
+        rows = np.ascontiguousarray(candidates, np.float32)
+        stillness: NDArray[np.float32] = _measure_stillness(rows, self._snapshots, replaced_index)
         return stillness
