@@ -1,10 +1,6 @@
 """All pixel work of one camera. Everything here derives from the clean frame, and stays on the device."""
 
-import collections
-import dataclasses
-
 from dpsplit.detector.boxes import compute_local_boxes, fuse_reply
-from dpsplit.detector.extrapolation import extrapolate_candidates
 from dpsplit.detector.frames import Boxes, Pixels
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
@@ -17,7 +13,6 @@ from dpsplit.detector.view_state import ViewMonitor
 from dpsplit.detector.warp import SecretWarp
 from dpsplit.privacy.emission import EmittedObjects, Observation, draw_objects
 
-_MAX_EXTRAPOLATION_FACTOR = 4  # relative to the interval between the two observations
 # A board is slow while the network has skipped more than this share of the recent frames.
 _SLOW_SKIPPED_SHARE = 0.25
 # The weight of the latest frame in that share.
@@ -33,7 +28,6 @@ class CameraDetector:
         self._warp = SecretWarp(view)
         self._monitor = ViewMonitor(view)
         self._stillness = StillnessMonitor()
-        self._history: collections.deque[tuple[float, Observation]] = collections.deque(maxlen=2)
         self._shifter: CandidateShifter | None = None
         self._skipped_share = 0.0
 
@@ -48,7 +42,6 @@ class CameraDetector:
     def load_model(self, model: Model) -> None:
         """Use `model` from now on, or raise InvalidInputError and change nothing."""
         self.network.load_model(model)
-        self._history.clear()
         self._shifter = None
 
     def build_input(self, image: CameraImage) -> Pixels:
@@ -65,9 +58,7 @@ class CameraDetector:
         candidates = self.network.compute_candidates(self.build_input(image), timestamp_s)
         self._shifter = CandidateShifter(candidates, self.network.background.latest_frame, timestamp_s)
         self._latest_stillness = self._stillness.measure_candidates(candidates, timestamp_s)
-        observation = self._build_observation(image, candidates, timestamp_s, is_skipped=False)
-        self._history.append((timestamp_s, observation))
-        return observation
+        return self._build_observation(image, candidates, timestamp_s, is_skipped=False)
 
     def shift_observation(self, image: CameraImage, *, timestamp_s: float) -> Observation:
         """Move the latest detection to `image`, without the network. It runs only if this model has no earlier one."""
@@ -92,18 +83,6 @@ class CameraDetector:
             self._latest_stillness,
             is_slow=self._skipped_share > _SLOW_SKIPPED_SHARE,
         )
-
-    def extrapolate_observation(self, timestamp_s: float) -> Observation | None:
-        """Predict `observe_frame` from its last two results with the current model. Return None without them."""
-        if len(self._history) < 2:
-            return None
-        (earlier_s, earlier), (latest_s, latest) = self._history
-        if not 0 < timestamp_s - latest_s <= _MAX_EXTRAPOLATION_FACTOR * (latest_s - earlier_s):
-            return None
-        factor = (timestamp_s - latest_s) / (latest_s - earlier_s)
-        candidates = extrapolate_candidates(earlier.candidates, latest.candidates, factor)
-        self._skipped_share += _SKIPPED_SHARE_WEIGHT * (1 - self._skipped_share)
-        return dataclasses.replace(latest, candidates=candidates)
 
     def draw_objects(self, observation: Observation) -> EmittedObjects:
         return draw_objects(observation)

@@ -11,7 +11,6 @@ from dpsplit.detector.frames import (
     FRAME_WIDTH,
     INPUT_SCALE,
     INPUT_SHAPE,
-    PADDING_VALUE,
     Letterbox,
     Pixels,
     get_planes,
@@ -51,13 +50,6 @@ class CameraView:
         for area in self.hidden_areas:
             is_visible[area] = False
         return is_visible
-
-    def mask_frame(self, pixels: Pixels) -> Pixels:
-        """Return a copy of `INPUT_SHAPE` whose hidden areas have the padding's gray."""
-        pixels = expand_frame(pixels).copy("K")
-        for area in self.hidden_areas:
-            pixels[area] = PADDING_VALUE
-        return pixels
 
 
 def _scale_rectangles(rectangles: tuple[Rectangle, ...]) -> list[tuple[slice, slice]]:
