@@ -42,6 +42,7 @@ test-package:
 	set -e; directory=$$(mktemp -d); trap 'rm -rf "$$directory"' EXIT; cd "$$directory"; \
 	$(PYTHON) -m venv venv; venv/bin/pip install --quiet "git+file://$(CURDIR)"; \
 	venv/bin/python -c 'import importlib.util, sys; sys.exit(importlib.util.find_spec("torch") is not None)'; \
+	venv/bin/dpsplit export-templates templates; diff -r templates "$(CURDIR)/deploy"; \
 	venv/bin/dpsplit demo
 
 $(BIN)/pip:

@@ -80,6 +80,16 @@ def test_forecast_of_a_small_budget_counts_the_unspent_grant(configuration):
     assert (record.state, record.forecast_days_left) == ("exhausted", 0)
 
 
+def test_forecast_is_steady_in_the_first_minutes(configuration):
+    account = build_account(configuration)
+    frame_count = 10 * 60 * 15
+    later_account = replace(account, feature_spend=frame_count * CAP // 4, earlier_frame_count=frame_count)
+    days, later_days = (
+        build_device_record(item, configuration).forecast_days_left for item in (account, later_account)
+    )
+    assert later_days == pytest.approx(days, abs=2)
+
+
 def test_forecast_follows_the_spend_of_a_quiet_camera(configuration):
     account, frame_count = build_account(configuration), 100 * 15 * 86400
     account = replace(account, feature_spend=frame_count * CAP // 4, earlier_frame_count=frame_count)

@@ -25,7 +25,6 @@ from dpsplit.store.records import encode_record
 from tests.support.accountant import SMALL_PLAN, open_operator
 from tests.support.approval import build_trained_model, serve_model
 from tests.support.backups import create_backup, replace_store
-from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.store import serve_account_roles, serve_store
 
 LARGE_PLAN = BudgetPlan(feature_budget=10**16, training_budget=10**7, planned_frame_count=10**10)
@@ -270,17 +269,18 @@ def test_replacement_ends_only_a_revocation_that_it_has_seen(monkeypatch, is_for
     assert records.decode_record(key, merged[key], ledger.Account).is_revoked == is_forked
 
 
-@pytest.mark.xfail(reason="bug 828: a weaker profile within 60 s of another operator's is lost", raises=OpenBugError)
-async def test_restore_keeps_a_weaker_profile_that_soon_follows_another_operators(deployment, backup_path):
+@pytest.mark.parametrize("profiles", [("strict", "balanced"), ("accurate", "strict")])
+@pytest.mark.parametrize("clock_offset_s", [0, -30])
+async def test_restore_keeps_the_later_of_two_operators_profiles(deployment, backup_path, profiles, clock_offset_s):
     plan = build_default_plan(deployment.configuration)
     async with serve_store(deployment), open_operator(deployment) as operator:
         build_action = operator.build_action
-        for name, profile in ("first", "strict"), ("second", "balanced"):
-            operator.build_action = mock.Mock(return_value=replace(build_action("raise_budget", ""), operator=name))
+        for name, profile, offset_s in zip(("first", "second"), profiles, (0, clock_offset_s), strict=True):
+            action = build_action("raise_budget", "")
+            action = replace(action, operator=name, time_s=action.time_s + offset_s)
+            operator.build_action = mock.Mock(return_value=action)
             await operator.raise_budgets({"a": replace(plan, usage=replace(plan.usage, profile=profile))})
-        assert (await operator.read_accounts())["a"].usage.profile == "balanced"
+        assert (await operator.read_accounts())["a"].usage.profile == profiles[-1]
     await replace_store(deployment, backup_path)
     async with serve_store(deployment), open_operator(deployment) as operator:
-        account = (await operator.read_accounts())["a"]
-    with expect_open_bug():
-        assert account.usage.profile == "balanced"
+        assert (await operator.read_accounts())["a"].usage.profile == profiles[-1]

@@ -494,7 +494,6 @@ async def test_copy_of_the_data_directory_from_before_the_upgrade_is_detected(de
             await read_account(deployment)
 
 
-@pytest.mark.xfail(reason="bug 832: the second witness closes a store that release 0.3 restored", raises=OpenBugError)
 async def test_store_serves_after_a_restore_with_the_small_number_of_an_earlier_release(
     deployment, backup_path, tmp_path, monkeypatch
 ):
@@ -506,7 +505,4 @@ async def test_store_serves_after_a_restore_with_the_small_number_of_an_earlier_
             await operator.store.commit_transaction(Transaction({}, {MIN_VERSION_KEY: encode_message(2)}))
     get_witness_path(deployment.configuration, "store-0").unlink()
     async with serve_store(deployment):
-        [result] = await asyncio.gather(read_account(deployment), return_exceptions=True)
-    assert not isinstance(result, Exception) or "dpsplit/witnesses" in str(result)
-    with expect_open_bug():
-        assert not isinstance(result, Exception)
+        assert not (await read_account(deployment)).is_revoked

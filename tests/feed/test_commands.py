@@ -19,8 +19,9 @@ import yaml
 
 from dpsplit.accountant.ledger import BudgetPlan
 from dpsplit.common.errors import InvalidInputError, UnavailableError
-from dpsplit.monitoring.cameras import read_layout_file
+from dpsplit.monitoring.cameras import apply_layouts, read_layout_file
 from dpsplit.monitoring.counts import CSV_HEADER, build_boundaries, format_csv_rows, generate_rows
+from dpsplit.protocol.camera_layout import CameraLayout, Line
 from dpsplit.protocol.control_room_messages import CountSeries, CountsResponse
 from dpsplit.protocol.feed_messages import READ_FRAMES, ReadFramesRequest
 from dpsplit.protocol.identity import Role
@@ -59,8 +60,42 @@ async def test_lines_change_while_the_fleet_runs_and_counts_are_exported(room, t
     }
     table = list(csv.DictReader((tmp_path / "counts.csv").read_text("utf-8-sig").splitlines()))
     assert len(table) == len(rows) and (table[0]["line"], table[0]["count"]) == ("'=gate", "")
+    await room.enroll_devices("other")
+    assert (await room.run_command("counts", "--device", "camera", "--device", "other", "--json"))["rows"]
     assert "'gat'" in await room.run_command("counts", "--line", "gat", expected_status=2)
     assert "not enrolled" in await room.run_command("counts", "--device", "absent", expected_status=2)
+
+
+async def test_both_spellings_of_an_accent_are_one_line(room, tmp_path):
+    async def import_lines(*names, **options):
+        lines = [LINE | {"name": name} for name in names]
+        (tmp_path / "lines.json").write_text(json.dumps({"cameras": {"camera": {"lines": lines}}}))
+        return await room.run_command("lines", "import", "lines.json", **options)
+
+    composed, decomposed = "entr\u00e9e", "entre\u0301e"
+    stored_layout = CameraLayout((msgspec.convert(LINE | {"name": decomposed}, Line),))
+    await apply_layouts(room.operator, {"camera": stored_layout})  # as an earlier version could store it
+    async with room.run_scripted_edge() as worker:
+        worker.add_frames(WALK)
+        await poll_until(room.count_crossings, lambda count: count == 1)
+        await import_lines(decomposed)
+        await wait_until(lambda: worker.layouts[-1].lines[0].name == composed)
+        worker.add_frames(WALK)
+        await poll_until(room.count_crossings, lambda count: count == 2)
+    rows = (await room.run_command("counts", "--line", decomposed, "--interval", "1d", "--json"))["rows"]
+    assert {row["line"] for row in rows} == {composed}
+    assert sum(row["count"] or 0 for row in rows) == 2
+    assert "twice" in await import_lines(composed, decomposed, expected_status=2)
+
+
+@pytest.mark.parametrize(
+    ("since", "interval", "step_minutes"), [("30d", "1h", 60), ("2h", "15m", 15), ("7d", "1d", 60)]
+)
+def test_rows_of_an_age_start_at_round_times(since, interval, step_minutes):
+    now_s = datetime.datetime(2027, 1, 31, 8, 37).timestamp()
+    *starts, _ = build_boundaries(since=since, until=None, interval=interval, now_s=now_s)
+    assert {datetime.datetime.fromtimestamp(60 * minute).minute % step_minutes for minute in starts} == {0}
+    assert len(build_boundaries(since=interval, until=None, interval=interval, now_s=now_s)) <= 3
 
 
 async def test_devices_and_metrics_name_each_state(room):
@@ -82,6 +117,9 @@ async def test_devices_and_metrics_name_each_state(room):
         "spent",
     ]
     assert "new" in await room.run_command("devices", "--search", "Never  seen")
+    for word, expected_name in ("exh", "spent"), ("edge", "camera"):
+        devices = (await room.run_command("devices", "--search", word, "--json"))["devices"]
+        assert [item["device_id"] for item in devices] == [expected_name]
     for rule in yaml.safe_load(RULES_PATH.read_text())["groups"][0]["rules"]:
         assert all(f"# TYPE {name} " in metrics for name in re.findall(r"dpsplit_\w+", rule["expr"])), rule
 

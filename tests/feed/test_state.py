@@ -402,6 +402,19 @@ def test_a_pause_of_the_service_makes_no_camera_silent_and_a_dead_edge_is_named(
     assert "edge-0 does not answer" in alert.description
 
 
+def test_figures_from_a_dead_edge_are_marked(service):
+    def get_camera():
+        return service.state.table.list_cameras(CamerasRequest(), service.time_s).cameras[0]
+
+    service.report_liveness()
+    service.pass_seconds(10)
+    assert (get_camera().state, get_camera().is_edge_unreachable) == ("offloading", False)
+    service.state.table.unreachable_edges.add("edge-0")
+    assert get_camera().is_edge_unreachable
+    service.report_liveness()  # only the service's own link to the edge is cut
+    assert not get_camera().is_edge_unreachable
+
+
 def test_a_camera_that_servers_refuse_for_its_version_is_outdated_until_it_reports(service):
     service.report_liveness()
     service.pass_seconds(30)

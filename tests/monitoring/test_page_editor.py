@@ -2,13 +2,15 @@
 
 import asyncio
 import json
+import re
 
 import pytest
 from playwright.async_api import expect
 
 from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.protocol import control_room_messages as messages
-from dpsplit.protocol.camera_layout import CameraLayout, Zone
+from dpsplit.protocol.camera_layout import CameraLayout, Line, Zone
+from dpsplit.protocol.identity import Role
 from tests.support.browser import open_page, requires_chromium
 from tests.support.control_room import poll_until
 from tests.support.page import get_part, serve_page, sign_in
@@ -112,6 +114,46 @@ async def test_a_save_that_ends_after_its_view_is_the_base_of_the_next_save(edit
         await open_camera_view(page)
     await save_new_line(page)
     await wait_for_line_names(room, "gate", "Line 1", "Line 2")
+
+
+async def test_a_conflict_after_a_return_is_shown_and_can_be_merged(editor):
+    room, page = editor
+    route = await intercept_save(page)
+    layout = (await room.call_method(messages.GET_LAYOUTS, messages.LayoutsRequest(["camera"])))["camera"]
+    other_line = Line("other", ((0.1, 0.1), (0.9, 0.9)))
+    await apply_layouts(room.operator, {"camera": CameraLayout((*layout.lines, other_line), layout.zones)})
+    for expected_state in "Saving…", "Not saved":
+        await page.get_by_role("link", name="Outages").click()
+        await expect(get_part(page, "save")).to_have_count(0)
+        if expected_state == "Not saved":
+            async with page.expect_request_finished(lambda request: request == route.request):
+                await route.continue_()
+        await open_camera_view(page)
+        await expect(get_part(page, "saveState")).to_have_text(expected_state)
+    await expect(get_part(page, "error")).to_contain_text("another operator")
+    await expect(get_part(page, "discard")).to_have_text("Reload")
+    await get_part(page, "merge").click()
+    await expect(page.get_by_label("Line name")).to_have_count(3)
+    await get_part(page, "save").click()
+    await wait_for_line_names(room, "gate", "other", "Line 1")
+    await expect(get_part(page, "saveState")).to_be_empty()
+
+
+@pytest.mark.parametrize(
+    ("servers", "expected"),
+    [
+        ([(Role.STORE, "store-0")], "The store does not answer"),
+        ([(Role.FEED, "feed"), (Role.FEED, "second")], "The feed service does not answer"),
+    ],
+)
+async def test_an_outage_is_described_without_connection_errors(editor, servers, expected):
+    room, page = editor
+    for server in servers:
+        await room.kill_server(*server)
+    await page.reload()
+    await expect(page.locator("#connection")).to_contain_text(expected)
+    await asyncio.sleep(3)  # every poll of the view fails
+    assert not re.search(r"127\.0\.0\.1|failed:|Errno|ssl", await page.locator("body").inner_text())
 
 
 async def test_a_draft_can_be_saved_after_a_new_sign_in(editor):

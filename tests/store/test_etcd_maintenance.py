@@ -95,19 +95,12 @@ async def test_members_of_two_minor_versions_restart_together(deployment, has_lo
 
 
 @pytest.mark.parametrize("deployment_options", [ETCD])
-@pytest.mark.parametrize(
-    ("earlier", "installed", "required"),
-    [((3, 5, 16), "3.6.4", "3.5.26"), ((3, 4, 23), "3.6.4", "3.5.26"), ((3, 6, 4), "3.7.0", "3.6.11")],
-)
-async def test_upgrade_out_of_order_changes_nothing(deployment, monkeypatch, tmp_path, earlier, installed, required):
-    runtime, program_path = deployment.build_runtime(Role.STORE), tmp_path / "etcd"
+async def test_data_of_a_later_etcd_is_refused_and_kept(deployment):
+    runtime = deployment.build_runtime(Role.STORE)
     initialize_store(deployment.configuration, runtime.name)
     directory = MemberDirectory(runtime.data_directory)
-    directory.write_state(state := MemberState(phase="voter", etcd_version=earlier))
-    program_path.write_text(f"#!/bin/sh\necho etcd Version: {installed}\n")
-    program_path.chmod(0o700)
-    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
-    with pytest.raises(InvalidInputError, match=f"first run every member on etcd {required} "):
+    directory.write_state(state := MemberState(phase="voter", etcd_version=(3, 6, 4)))
+    with pytest.raises(InvalidInputError, match=r"last served with etcd 3\.6\.4"):
         await run_store(runtime)
     assert directory.read_state() == state
 

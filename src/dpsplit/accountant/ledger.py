@@ -94,6 +94,7 @@ class Account(Struct, frozen=True, kw_only=True):
     credential_number: int = 0  # that the latest run has reported, or 0
     settings: CameraSettings | None = None
     weakest_settings: CameraSettings | None = None
+    profile_change_count: int = 0  # orders the changes of two operators whose clocks cannot
     has_unreported_runs: bool = False
     estimated_spends: tuple[int, int] = (0, 0)  # the parts of both spends that only a restore has charged
 

@@ -18,7 +18,9 @@ from dpsplit.protocol.account_messages import BudgetTotals, DeviceRecord, FleetS
 from dpsplit.transport.credentials import EXPIRY_WARNING_DAYS
 
 # A forecast starts from the plan, which weighs as much as this many seconds of observed frames.
-_PLAN_WEIGHT_S = 3600
+# A forecast starts from the plan, which stands in for the rest of the first week, since traffic varies within one.
+_PLAN_WEIGHT_S = 7 * 86400
+_MAX_PLAN_WEIGHT_FRACTION = 0.01  # of the planned frames
 _MIN_RELEASE_COST = LEVEL_COSTS[0]
 _MAX_NAMED_DEVICE_COUNT = 10
 
@@ -110,9 +112,11 @@ def estimate_frame_cost(account: Account, *, fps: float, max_mean_cost: float) -
     remaining_budget = account.unreserved_budget + account.unspent_grant
     remaining_frame_count = max(account.planned_frame_count - account.captured_frame_count, 1)
     paced_cost = max(remaining_budget / remaining_frame_count, _MIN_RELEASE_COST)
-    plan_frame_count = _PLAN_WEIGHT_S * fps
+    frame_count = account.captured_frame_count - account.closed_frame_count
+    sample_frame_count = min(_PLAN_WEIGHT_S * fps, _MAX_PLAN_WEIGHT_FRACTION * account.planned_frame_count)
+    plan_frame_count = max(1, sample_frame_count - frame_count)
     spend = account.feature_spend - account.unspent_grant + min(paced_cost, max_mean_cost) * plan_frame_count
-    return min(paced_cost, spend / (account.captured_frame_count - account.closed_frame_count + plan_frame_count))
+    return min(paced_cost, spend / (frame_count + plan_frame_count))
 
 
 def build_device_record(account: Account, configuration: Configuration) -> DeviceRecord:

@@ -29,6 +29,7 @@ _COUNTER_NAMES = (
     "incarnation",
     "earlier_frame_count",
     "closed_frame_count",
+    "profile_change_count",
 )
 
 
@@ -222,8 +223,9 @@ def _merge_profile(
 ) -> Account:
     """Return `later` with the profile that applies after `action`, and update `profile_actions`.
 
-    Of two changes in no certain order, the stricter stays. Any other action has only copied the profile, possibly
-    from a change that was never confirmed, so it never weakens one.
+    Two operators' changes within the clock margin are ordered by `profile_change_count`. Of two changes in no certain
+    order, the stricter stays. Any other action has only copied the profile, possibly from a change that was never
+    confirmed, so it never weakens one.
     """
     if not (earlier.usage and later.usage):
         return later
@@ -234,6 +236,12 @@ def _merge_profile(
     )
     is_later = previous is None or follows_in_log or action.time_s >= previous.time_s + margin_s
     is_change, profile = "profile" in action.changes.get(later.device_id, {}), earlier.usage.profile
+    is_concurrent = previous is not None and abs(action.time_s - previous.time_s) < margin_s
+    counts = earlier.profile_change_count, later.profile_change_count
+    if is_change and is_concurrent and 0 < min(counts) < max(counts):
+        if later.profile_change_count < earlier.profile_change_count:
+            return replace(later, usage=replace(later.usage, profile=profile))
+        is_later = True
     if is_change and is_later:
         profile, profile_actions[later.device_id] = later.usage.profile, action
     elif is_change or is_later:

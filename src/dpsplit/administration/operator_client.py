@@ -373,6 +373,10 @@ def _build_transaction(
         new_account = transition(device_id, account)
         if new_account == account:
             continue
+        new_profile = None
+        if account and account.usage and new_account.usage and new_account.usage.profile != account.usage.profile:
+            new_profile = new_account.usage.profile
+            new_account = replace(new_account, profile_change_count=account.profile_change_count + 1)
         key = records.get_account_key(device_id)
         expected_revisions[key], puts[key] = records.get_revision(entry), encode_record(new_account)
         changes[device_id] = {
@@ -380,8 +384,8 @@ def _build_transaction(
             for name in _LOGGED_FIELDS
             if (value := getattr(new_account, name)) != getattr(account, name, None)
         }
-        if account and account.usage and new_account.usage and new_account.usage.profile != account.usage.profile:
-            changes[device_id]["profile"] = new_account.usage.profile
+        if new_profile:
+            changes[device_id]["profile"] = new_profile
         if not account or new_account.feature_budget != account.feature_budget:  # `feature_budget` in a log is in rho
             changes[device_id]["feature_epsilon"] = f"{new_account.feature_budget / COST_PER_EPSILON:,.15g}"
     return Transaction(expected_revisions, puts | build_log_put(replace(action, changes=changes))) if puts else None

@@ -1,5 +1,6 @@
 """Turns functions into Typer commands: expands their option groups, and prints the results that they return."""
 
+import collections
 import contextlib
 import inspect
 import os
@@ -9,8 +10,10 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import typer
+import typer.core
 
 from dpsplit.cli.output import JsonOption, Result
+from dpsplit.common.errors import InvalidInputError
 
 _JSON_PARAMETER = inspect.Parameter("as_json", inspect.Parameter.KEYWORD_ONLY, default=False, annotation=JsonOption)
 
@@ -22,6 +25,17 @@ class OptionGroup(NamedTuple):
     """
 
     build_value: Callable[..., object]
+
+
+class _StrictCommand(typer.core.TyperCommand):
+    """Refuses a repetition of an option that takes one value, of which the parser would keep only the last."""
+
+    def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
+        _, _, parameters = self.make_parser(ctx).parse_args(list(args))
+        for parameter, count in collections.Counter(parameters).items():
+            if count > 1 and not (parameter.multiple or getattr(parameter, "is_flag", False)):
+                raise InvalidInputError(f"{' or '.join(parameter.opts)} takes one value, but is given {count} times")
+        return super().parse_args(ctx, args)
 
 
 class CommandGroup(typer.Typer):
@@ -37,7 +51,7 @@ class CommandGroup(typer.Typer):
         )
 
     def command(self, name: str | None = None, **settings: Any) -> Callable[[Any], Any]:
-        register_command = super().command(name, **settings)
+        register_command = super().command(name, cls=_StrictCommand, **settings)
         return lambda function: register_command(_adapt_command(function))
 
 

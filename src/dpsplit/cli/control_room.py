@@ -25,13 +25,15 @@ lines_app = CommandGroup("Import and export the cameras' counting lines and zone
 _TIME_HELP = "A local time such as 2027-01-31T08:00, or an age such as 2h or 7d."
 _DEVICE_COLUMNS = (
     *("Device", "State", "Alerts", "Last release", "Releases/s", "Edge", "Model", "Software", "Profile"),
-    *("Certificate ends", "Spent", "Budget ends"),
+    *("Certificate ends", "Epsilon spent", "Budget ends"),
 )
 
 
 def print_counts(
     runtime: MonitorRuntime,
-    device_id: Annotated[str | None, typer.Option("--device", help="Only this camera.")] = None,
+    device_ids: Annotated[
+        list[str] | None, typer.Option("--device", help="Only this camera. Repeat it for several.")
+    ] = None,
     shape_name: Annotated[
         str | None, typer.Option("--line", "--zone", help="Only the line or zone of this name.")
     ] = None,
@@ -53,11 +55,12 @@ def print_counts(
 
     now_s = runtime.get_wall_time_s()
     boundaries = counts.build_boundaries(since=since, until=until, interval=interval, now_s=now_s)
+    request = CountsRequest(boundaries, shape_name=shape_name)
 
     async def write_rows(csv_file: BinaryIO | None) -> int:
         """Write each page as it arrives, because a fleet's rows do not fit in memory."""
         row_count = 0
-        async for page in counts.fetch_counts(runtime, CountsRequest(boundaries, device_id, shape_name)):
+        async for page in counts.fetch_counts(runtime, request, device_ids=device_ids):
             if csv_file:
                 csv_file.write(await asyncio.to_thread(counts.format_csv_rows, page, boundaries, now_s))
             if page.series and as_json:
@@ -85,7 +88,7 @@ def print_counts(
 def list_devices(
     runtime: MonitorRuntime,
     device_ids: DevicesArgument = None,
-    search: Annotated[str, typer.Option(help="Part of a name, or an edge, profile, state or alert.")] = "",
+    search: Annotated[str, typer.Option(help="Part of a name, edge, profile, state or alert.")] = "",
     has_alert: Annotated[bool, typer.Option("--alerts", help="Only cameras with an alert.")] = False,
 ) -> Result:
     """Print each camera's state, alerts, versions, certificate and budget."""
@@ -102,16 +105,29 @@ def list_devices(
 def _format_camera(camera: "CameraStatus") -> list[object]:
     cells = (
         camera.device_id,
-        f"{camera.state}: {camera.idle_reason}" if camera.idle_reason else camera.state,
+        _format_state(camera),
         ",".join(alert.kind for alert in camera.alerts),
         camera.last_release_at_s and format_time(camera.last_release_at_s),
-        *(camera.releases_per_s, camera.edge, camera.model_version, camera.software_version),
+        None if camera.is_edge_unreachable else camera.releases_per_s,
+        camera.edge,
+        camera.model_version,
+        camera.software_version,
         camera.profile,
         camera.certificate_expires_at_s and format_time(camera.certificate_expires_at_s).split()[0],
-        camera.feature_epsilon and f"{(camera.feature_epsilon_spent or 0) / camera.feature_epsilon:.2%}",
+        camera.feature_epsilon and _format_spend(camera.feature_epsilon_spent or 0, camera.feature_epsilon),
         camera.runs_out_at_s and format_time(camera.runs_out_at_s).split()[0],
     )
     return [cell or "-" for cell in cells]
+
+
+def _format_state(camera: "CameraStatus") -> str:
+    if camera.is_edge_unreachable:
+        return f"unknown: {camera.edge} does not answer"
+    return f"{camera.state}: {camera.idle_reason}" if camera.idle_reason else camera.state
+
+
+def _format_spend(spent_epsilon: float, budget_epsilon: float) -> str:
+    return f"{spent_epsilon:,.0f} ({spent_epsilon / budget_epsilon:.2%})"
 
 
 def acknowledge_alerts(

@@ -30,6 +30,7 @@ from dpsplit.cli import (
     simulate,
     status,
     store,
+    templates,
     train,
 )
 from dpsplit.cli.adapter import CommandGroup
@@ -59,6 +60,7 @@ app.command("demo")(demo.run_demo)
 app.command("simulate")(simulate.simulate_scenario)
 app.command("init")(deployment.create_deployment)
 app.command("init-helper")(deployment.create_helper)
+app.command("export-templates")(templates.export_templates)
 app.command("up")(deployment.run_deployment)
 app.add_typer(serve.app, name="serve")
 app.command("status")(status.get_status)

@@ -10,6 +10,7 @@ from pathlib import Path
 import pydantic
 
 from dpsplit.common.errors import InvalidInputError
+from dpsplit.common.names import normalize_name
 from dpsplit.configuration.settings import Settings, load_settings
 from dpsplit.datasets.coco_format import read_coco
 from dpsplit.datasets.labelled_images import (
@@ -51,9 +52,10 @@ def read_input_labels(label_path: Path, class_count: int, letterbox: Letterbox) 
 
 def map_box_classes(boxes: Boxes, source_names: Sequence[str], target_names: Sequence[str]) -> Boxes:
     """Renumber labels by class name, in any letter case, and drop those of classes outside `target_names`."""
-    indexes = {name.casefold(): index for index, name in enumerate(target_names)}
+    indexes = {normalize_name(name).casefold(): index for index, name in enumerate(target_names)}
+    source_indexes = [indexes.get(normalize_name(name).casefold(), -1) for name in source_names]
     mapped_boxes = boxes.copy()
-    mapped_boxes[:, 0] = [indexes.get(source_names[int(index)].casefold(), -1) for index in boxes[:, 0]]
+    mapped_boxes[:, 0] = [source_indexes[int(index)] for index in boxes[:, 0]]
     return mapped_boxes[mapped_boxes[:, 0] >= 0]
 
 
@@ -153,7 +155,7 @@ def load_dataset(path: Path, split: str | None = None) -> Dataset:
     if not any(len(image.labels) for image in images):
         raise InvalidInputError(f"{path}: none of its {len(contents.images)} images has a label")
     sequences = _group_sequences(images, path.with_name(SEQUENCES_FILE_NAME))
-    dataset = Dataset(path, contents.split, contents.class_names, sequences)
+    dataset = Dataset(path, contents.split, tuple(map(normalize_name, contents.class_names)), sequences)
     if duplicate_names := list_duplicate_classes(dataset.class_names):
         _logger.warning("%s: classes with one name are merged: %s", path, ", ".join(duplicate_names))
         first_names: dict[str, str] = {}

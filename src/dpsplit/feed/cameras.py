@@ -29,6 +29,7 @@ SILENCE_TIMEOUT_S = 4 * LIVENESS_INTERVAL_S
 _SAVE_INTERVAL_S = 60
 _REPORT_WAIT_S = LIVENESS_INTERVAL_S + 2  # within which the edges report every camera
 _DAY_S = 86400
+_STATE_PREFIX = "state:"  # of a search word that selects exactly one state
 _STOPPED_KINDS: tuple[AlertKind, ...] = ("silent", "exhausted", "closed", "outdated")  # any release ends these
 ALERT_DESCRIPTIONS: dict[AlertKind, str] = {
     "covered": "The camera is covered, blinded or dark. Its time is missing from the counts.",
@@ -285,9 +286,7 @@ class CameraTable:
                 name for name in device_ids if name in self._alerted_ids and list_alert_kinds(self.cameras[name])
             ]
         for word in _split_search(request.search):
-            device_ids = [
-                device_id for device_id in device_ids if _matches_word(device_id, self.cameras[device_id], word)
-            ]
+            device_ids = _select_matches(self.cameras, device_ids, word)
         offset = bisect.bisect_right(device_ids, request.after_device_id) if request.after_device_id else request.offset
         page = device_ids[offset : offset + request.limit]
         statuses = [_describe_camera(name, self.cameras[name], self.unreachable_edges, now_s) for name in page]
@@ -456,14 +455,21 @@ def _split_search(text: str) -> list[str]:
     return text.split()
 
 
-def _matches_word(device_id: str, camera: Camera, word: str) -> bool:
-    record, settings = camera.record, camera.account.settings if camera.account else None
-    return (
-        word in device_id.casefold()
-        or word in (camera.state, f"state:{camera.state}", record.edge and record.edge.casefold())
-        or (settings is not None and word in (settings.profile, settings.software_version))
-        or (word in record.alert_times_s and word in list_alert_kinds(camera))
-    )
+def _select_matches(cameras: Mapping[str, Camera], device_ids: list[str], word: str) -> list[str]:
+    """A word that is some camera's whole attribute is no part of another, so `edge-1` does not select `edge-12`."""
+    if word.startswith(_STATE_PREFIX):
+        return [name for name in device_ids if cameras[name].state == word.removeprefix(_STATE_PREFIX)]
+    attributes = {name: _list_attributes(camera) for name, camera in cameras.items()}
+    known_values = set[str]().union(*attributes.values())
+    matching_values = {word} if word in known_values else {value for value in known_values if word in value}
+    return [name for name in device_ids if word in name.casefold() or not matching_values.isdisjoint(attributes[name])]
+
+
+def _list_attributes(camera: Camera) -> list[str]:
+    attributes: list[str] = [camera.state, (camera.record.edge or "").casefold(), *list_alert_kinds(camera)]
+    if camera.account and camera.account.settings:
+        attributes += camera.account.settings.profile, camera.account.settings.software_version
+    return attributes
 
 
 def _describe_camera(device_id: str, camera: Camera, unreachable_edges: set[str], now_s: float) -> CameraStatus:
@@ -471,7 +477,8 @@ def _describe_camera(device_id: str, camera: Camera, unreachable_edges: set[str]
     settings = account and (account.settings or (account.frozen and account.frozen.settings))
     days_left = account.forecast_days_left if account else None
     descriptions = ALERT_DESCRIPTIONS
-    if record.edge in unreachable_edges and not record.is_closed:
+    is_edge_unreachable = record.edge in unreachable_edges and not record.is_closed
+    if is_edge_unreachable:
         text = f"Its edge {record.edge} does not answer, and no other edge reports the camera."
         descriptions = descriptions | {"silent": text}
     return CameraStatus(
@@ -482,6 +489,9 @@ def _describe_camera(device_id: str, camera: Camera, unreachable_edges: set[str]
         last_release_at_s=record.last_release_time_s or None,
         releases_per_s=round(camera.releases_per_s, 1) if camera.state == "offloading" else 0.0,
         edge=record.edge,
+        is_edge_unreachable=is_edge_unreachable
+        and camera.state in ("offloading", "idle")
+        and now_s - record.summary_time_s > _REPORT_WAIT_S,
         model_version=record.model_version or None,
         software_version=settings.software_version if settings else None,
         profile=settings.profile if settings else None,

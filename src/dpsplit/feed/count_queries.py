@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.common.errors import InvalidInputError
+from dpsplit.common.names import normalize_name
 from dpsplit.feed.count_copies import read_class_sets
 from dpsplit.feed.count_records import Records
 from dpsplit.feed.count_tables import RecordReader
@@ -101,7 +102,7 @@ def _build_plan(sources: tuple[_Source, ...], shape_name: str | None) -> _Plan:
     members: dict[_SeriesKey, dict[int, list[int]]] = {}  # the series of each row, by the index of its source
     for source_index, (content, class_names) in enumerate(sources):
         for key, series in _list_series(decode_message(content, ShapeNames), class_names):
-            if shape_name in (None, key.name):
+            if shape_name is None or normalize_name(shape_name) == normalize_name(key.name):
                 members.setdefault(key, {}).setdefault(source_index, []).append(series)
     groups = list(dict.fromkeys(map(tuple, members.values())))
     source_rows = [
@@ -116,8 +117,15 @@ def _build_plan(sources: tuple[_Source, ...], shape_name: str | None) -> _Plan:
     return _Plan(list(members), row_groups, len(groups), source_rows, source_groups)
 
 
+def _merge_spellings(names: tuple[str, ...]) -> tuple[str, ...]:
+    """Return the names in NFC, unless two shapes of one stored layout would then be summed."""
+    normalized_names = tuple(map(normalize_name, names))
+    return normalized_names if len(set(normalized_names)) == len(names) else names
+
+
 def _list_series(names: ShapeNames, class_names: tuple[str, ...]) -> Iterator[tuple[_SeriesKey, int]]:
-    classes = list(enumerate(class_names))
+    classes = list(enumerate(map(normalize_name, class_names)))
+    names = ShapeNames(_merge_spellings(names.lines), _merge_spellings(names.zones))
     for (line_index, line), (class_index, class_name) in itertools.product(enumerate(names.lines), classes):
         for direction_index, direction in enumerate(DIRECTIONS):
             series = count_messages.get_line_series(line_index, class_index, direction_index)

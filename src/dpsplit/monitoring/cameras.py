@@ -14,7 +14,7 @@ from dpsplit.clients.feed_client import call_feed_service
 from dpsplit.common.errors import ConflictError, InvalidInputError
 from dpsplit.common.files import read_bounded_file
 from dpsplit.pki.enrollment import check_name
-from dpsplit.protocol.camera_layout import CameraLayout, Line, Zone
+from dpsplit.protocol.camera_layout import CameraLayout, Line, Zone, normalize_layout
 from dpsplit.protocol.control_room_messages import (
     CHANGE_CAMERAS,
     GET_LAYOUTS,
@@ -63,7 +63,7 @@ def read_layout_file(path: Path) -> LayoutImport:
         table = msgspec.convert(json.loads(content, object_pairs_hook=_build_object), _LayoutFile)
         for device_id, layout in table.cameras.items():
             location = f"camera {device_id[:80]!r}: "
-            layouts[check_name(device_id)] = msgspec.convert(layout, CameraLayout)
+            layouts[check_name(device_id)] = normalize_layout(msgspec.convert(layout, CameraLayout))
     except (OSError, ValueError, RecursionError, msgspec.ValidationError, InvalidInputError) as error:
         raise InvalidInputError(f"{path}: {location}{error}") from error
     return LayoutImport(layouts, table.exported_digests)

@@ -53,7 +53,10 @@ CSV_HEADER = f"{','.join(CountRow.__struct_fields__)}\r\n".encode("utf-8-sig")
 
 
 def build_boundaries(*, since: str | None, until: str | None, interval: str, now_s: float) -> list[int]:
-    """Return the intervals' boundaries in minutes since the Unix epoch. Days start at local midnight."""
+    """Return the intervals' boundaries in minutes since the Unix epoch. Days start at local midnight.
+
+    If `since` is an age of more than one interval, the first interval starts at a round local time.
+    """
     interval_minutes = _parse_duration(interval)
     if not interval_minutes:
         raise InvalidInputError(
@@ -67,6 +70,9 @@ def build_boundaries(*, since: str | None, until: str | None, interval: str, now
         if since
         else _find_midnight(_get_local_time(end - 1).date())
     )
+    age_minutes = _parse_duration(since or "") or 0
+    if age_minutes > interval_minutes and start > _DAY_MINUTES:
+        start = _find_interval_start(start, interval_minutes)
     if not 0 <= start < end:
         raise InvalidInputError(f"since = {since!r} must be before until = {until or 'now'!r}")
     if (interval_count := math.ceil((end - start) / interval_minutes)) >= MAX_INTERVAL_COUNT - 1:
@@ -82,6 +88,16 @@ def build_boundaries(*, since: str | None, until: str | None, interval: str, now
     day_counts = range(step_day_count, (_get_local_time(end).date() - first_date).days + 2, step_day_count)
     midnights = {_find_midnight(first_date + datetime.timedelta(days=count)) for count in day_counts}
     return [start, *sorted(minute for minute in midnights if start < minute < end), end]
+
+
+def _find_interval_start(minute: int, interval_minutes: int) -> int:
+    """Return the start of the interval that holds `minute`, if intervals are counted from local midnight."""
+    midnight = _find_midnight(_get_local_time(minute).date())
+    if interval_minutes % _DAY_MINUTES == 0:
+        return midnight
+    if _DAY_MINUTES % interval_minutes:
+        return minute
+    return max(item for item in _generate_clock_boundaries(midnight, minute + 1, interval_minutes) if item <= minute)
 
 
 def _generate_clock_boundaries(start: int, end: int, interval_minutes: int) -> Iterator[int]:
@@ -131,13 +147,22 @@ def _parse_time(name: str, text: str, next_minute: int) -> float:
     return minute
 
 
-async def fetch_counts(runtime: Runtime, request: CountsRequest) -> AsyncIterator[CountsResponse]:
-    """Yield the pages of a query, each while the next is on its way.
+async def fetch_counts(
+    runtime: Runtime, request: CountsRequest, *, device_ids: Sequence[str] | None = None
+) -> AsyncIterator[CountsResponse]:
+    """Yield the pages of `request`, for each of any `device_ids`. A line or zone that no camera has is an error."""
+    has_series = False
+    selections: Sequence[str | None] = sorted(set(map(check_name, device_ids))) if device_ids else [request.device_id]
+    for device_id in selections:
+        async for page in _fetch_pages(runtime, structs.replace(request, device_id=device_id)):
+            has_series = has_series or bool(page.series)
+            yield page
+    if request.shape_name is not None and not has_series:
+        raise InvalidInputError(f"no counts exist for a line or zone named {request.shape_name!r}")
 
-    A line or zone that no selected camera has is an error.
-    """
-    if request.device_id is not None:
-        check_name(request.device_id)
+
+async def _fetch_pages(runtime: Runtime, request: CountsRequest) -> AsyncIterator[CountsResponse]:
+    """Yield the pages of a query, each while the next is on its way."""
 
     async def fetch_later_page(
         services: Sequence[Endpoint], first_device_id: str
@@ -150,18 +175,16 @@ async def fetch_counts(runtime: Runtime, request: CountsRequest) -> AsyncIterato
         return services, await query_services(runtime, services, page_request)
 
     task: asyncio.Task[tuple[Sequence[Endpoint], CountsResponse]] | None
-    task, has_series = asyncio.create_task(query_counts(runtime, request)), False
+    task = asyncio.create_task(query_counts(runtime, request))
     try:
         while task:
             services, response = await task
-            has_series, next_id = has_series or bool(response.series), response.next_device_id
+            next_id = response.next_device_id
             task = asyncio.create_task(fetch_later_page(services, next_id)) if next_id else None
             yield response
     finally:
         if task:
             task.cancel()
-    if request.shape_name is not None and not has_series:
-        raise InvalidInputError(f"no counts exist for a line or zone named {request.shape_name!r}")
 
 
 def generate_rows(response: CountsResponse, boundaries: list[int], now_s: float) -> Iterator[CountRow]:

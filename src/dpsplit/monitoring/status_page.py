@@ -36,7 +36,9 @@ from dpsplit.monitoring.status import StatusPoller
 from dpsplit.protocol import camera_layout
 from dpsplit.protocol import control_room_messages as messages
 from dpsplit.protocol.feed_messages import READ_FRAMES
+from dpsplit.protocol.identity import Role
 from dpsplit.protocol.method import Method
+from dpsplit.transport.rpc_client import find_unanswered_role
 from dpsplit.transport.runtime import Runtime
 
 _POLL_INTERVAL_S = 2
@@ -140,8 +142,7 @@ class _Page:
             response = await self._answer_request(request)
         except UnavailableError as error:
             _logger.debug("%s failed: %s", request.path, error)
-            text = "The feed service does not answer." if error.__cause__ else str(error)
-            response = web.Response(status=error.http_status, text=text)
+            response = web.Response(status=error.http_status, text=_describe_outage(error))
         except DpsplitError as error:
             response = web.Response(status=error.http_status, text=str(error))
         response.headers.update(_HEADERS)
@@ -174,6 +175,9 @@ class _Page:
         try:
             async with asyncio.timeout(_BODY_TIMEOUT_S):
                 message = msgspec.json.decode(await request.read(), type=method.request_type)
+            if method is messages.CHANGE_CAMERAS:
+                layouts = {name: camera_layout.normalize_layout(layout) for name, layout in message.layouts.items()}
+                message = msgspec.structs.replace(message, layouts=layouts)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, TimeoutError) as error:
             raise InvalidInputError(_describe_invalid_request(error)) from error
         if method is READ_FRAMES:
@@ -198,6 +202,16 @@ class _Page:
         if token not in self._token_times_s:
             await call_feed_service(self._runtime, messages.CHECK_TOKEN, token if token.isascii() else "")
             self._token_times_s[token] = now_s
+
+
+def _describe_outage(error: UnavailableError) -> str:
+    """Return a sentence for an operator in place of a failed call's addresses and socket errors."""
+    role = find_unanswered_role(error)
+    if role is Role.FEED or (role is None and error.__cause__):
+        return "The feed service does not answer."
+    if role is Role.STORE:
+        return "The store does not answer, so lines, zones and sign-ins can be neither read nor changed."
+    return f"The {role.replace('_', ' ')} does not answer." if role else str(error)
 
 
 def _describe_invalid_request(error: Exception) -> str:

@@ -2,7 +2,10 @@
 
 from typing import Annotated
 
+import msgspec
 from msgspec import Meta, Struct
+
+from dpsplit.common.names import normalize_name
 
 MAX_LINE_COUNT = 16
 MAX_ZONE_COUNT = 8
@@ -48,3 +51,16 @@ class CameraLayout(Struct, frozen=True, forbid_unknown_fields=True):
                 raise ValueError(f"a name must be printable, without surrounding spaces, got {name!r}")
             if names.count(name) > 1:
                 raise ValueError(f"the names of a camera's lines and zones must be distinct, got {name!r} twice")
+
+
+def normalize_layout(layout: CameraLayout) -> CameraLayout:
+    """Return a layout that a user has entered with its names in NFC, or raise msgspec.ValidationError.
+
+    Decoding does not do this, because a stored layout can have both spellings of a name.
+    """
+    shapes: dict[str, tuple[Line | Zone, ...]] = {"lines": layout.lines, "zones": layout.zones}
+    table = {
+        kind: [{"name": normalize_name(shape.name), "points": shape.points} for shape in items]
+        for kind, items in shapes.items()
+    }
+    return msgspec.convert(table, CameraLayout)

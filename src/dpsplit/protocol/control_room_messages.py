@@ -81,6 +81,7 @@ class CameraStatus(Struct, kw_only=True):
     last_release_at_s: float | None
     releases_per_s: float
     edge: str | None
+    is_edge_unreachable: bool = False  # so `state` and `releases_per_s` are those of its last report
     model_version: int | None
     software_version: str | None
     profile: str | None
@@ -93,7 +94,7 @@ class CameraStatus(Struct, kw_only=True):
 
 
 class CamerasRequest(Struct, frozen=True):
-    """Each word of `search` must occur in a camera's name, or be its edge, profile, state or alert."""
+    """Each word of `search` must occur in a camera's name, edge, profile, software version, state or alert."""
 
     device_ids: list[Name] | None = None
     search: Annotated[str, Meta(max_length=200)] = ""

@@ -60,6 +60,7 @@ class Witness:
         self.path = path
         self._descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
         inherit_directory_owner(path)
+        self.written_at_s = os.fstat(self._descriptor).st_mtime  # before this run
         content = os.pread(self._descriptor, _WITNESS_STRUCT.size, 0).ljust(_WITNESS_STRUCT.size, b"\0")
         format_version, restore_version, revision = _WITNESS_STRUCT.unpack(content)
         self.position = (restore_version, revision) if format_version == _WITNESS_FORMAT_VERSION else (0, 0)

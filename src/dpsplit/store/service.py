@@ -56,12 +56,26 @@ class StoreService:
         await self.refresh_state()
         [revision] = await self._backend.commit_transactions([Transaction({})])
         position = (self._restore_version, revision or ABSENT_REVISION)
+        await self._reset_bypassed_witnesses(position)
         witness = next((witness for witness in self._witnesses if position < witness.position), None)
         if witness and not self._refusal:
             evidence = f"it lacks the last write that {witness.path} records"
             await self._report_rollback(self._runtime.credentials.identity, evidence)
         elif self._refusal:
             _logger.warning("%s", self._refusal)
+
+    async def _reset_bypassed_witnesses(self, position: tuple[int, int]) -> None:
+        """Reset a second witness that has missed a restore, by a version without one, to a lower restore version.
+
+        Such a store has served after the witness's last write, by this host's clock. A copy from before a restore
+        that the witness has seen has not, since that restore wrote the witness.
+        """
+        for witness in self._witnesses[1:]:
+            if 0 < self._restore_version < witness.position[0]:
+                [entry] = await self._backend.get_entries([UPTIME_KEY])
+                uptime = decode_record(UPTIME_KEY, entry.value, Uptime) if entry else Uptime()
+                if witness.written_at_s < uptime.heartbeat_at_s <= time.time():
+                    witness.record_position(position, may_decrease=True)
 
     async def write_heartbeats(self) -> None:
         """Record, until cancelled, that the store is in service."""

@@ -6,6 +6,7 @@ import functools
 import logging
 import math
 import random
+import re
 import socket
 import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
@@ -217,6 +218,12 @@ class RpcClient:
             code = response.headers.get(ERROR_CODE_HEADER, UnavailableError.code)
             raise build_error(code, content.decode(errors="replace"))
         return content
+
+
+def find_unanswered_role(error: UnavailableError) -> Role | None:
+    """Return the role of the server that a call has not reached, also if another server has passed that error on."""
+    match = re.search(rf"\b\w+ on ({'|'.join(Role)}) \S+ at \S+( \(UDP\))? failed: ", str(error))
+    return Role(match[1]) if match else None
 
 
 class ReplicaClient:

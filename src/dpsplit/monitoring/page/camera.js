@@ -10,7 +10,7 @@ import { showLiveView } from "./live.js";
 function listFacts(camera) {
   return Object.entries({
     "Last release": format.formatTime(camera.last_release_at_s),
-    "Releases per second": camera.releases_per_s.toFixed(1),
+    "Releases per second": format.formatRate(camera),
     Edge: camera.edge,
     "Privacy profile": camera.profile,
     "Model version": camera.model_version,
@@ -18,13 +18,13 @@ function listFacts(camera) {
     "Certificate ends": format.formatDate(camera.certificate_expires_at_s),
     "Budget spent": format.formatSpend(camera),
     "Hours left at the cap": format.formatCount(camera.remaining_hours),
-    "Budget ends": format.formatDate(camera.runs_out_at_s),
+    "Budget ends": format.formatForecast(camera.runs_out_at_s),
   });
 }
 
 function showStatus(parts, camera) {
   setText(parts.state, format.formatState(camera));
-  parts.state.className = `badge ${format.STATES[camera.state].tone}`;
+  parts.state.className = `badge ${format.getStateTone(camera)}`;
   parts.acknowledge.hidden = !camera.alerts.length || !getSession();
   const notices = camera.alerts.map((alert) => [`${alert.description} Since ${format.formatTime(alert.since_s)}.`, "bad"]);
   updateNotices(parts.alerts, notices);

@@ -8,17 +8,17 @@ const PAGE_SIZE = 50;
 
 export const CAMERA_COLUMNS = [
   { label: "Camera", getText: (camera) => camera.device_id, getLink: format.getCameraLink },
-  { label: "State", getText: format.formatState, getTone: (camera) => format.STATES[camera.state].tone },
+  { label: "State", getText: format.formatState, getTone: format.getStateTone },
   { label: "Alerts", getText: format.formatAlerts, getTone: () => "bad" },
   { label: "Last release", getText: format.formatLastRelease },
 ];
 const DETAIL_COLUMNS = [
-  { label: "Releases/s", className: "secondary number", getText: (camera) => camera.releases_per_s.toFixed(1) },
+  { label: "Releases/s", className: "secondary number", getText: format.formatRate },
   { label: "Edge", className: "secondary", getText: (camera) => camera.edge },
   { label: "Profile", className: "secondary", getText: (camera) => camera.profile },
   { label: "Model", className: "secondary number", getText: (camera) => camera.model_version },
   { label: "Spent", className: "secondary number", getText: format.formatSpend },
-  { label: "Budget ends", className: "secondary", getText: (camera) => format.formatDate(camera.runs_out_at_s) },
+  { label: "Budget ends", className: "secondary", getText: (camera) => format.formatForecast(camera.runs_out_at_s) },
 ];
 
 export function showCameras(signal, initialFilter = "all", encodedSearch = "", pageNumber = "1") {

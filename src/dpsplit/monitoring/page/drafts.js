@@ -14,6 +14,7 @@ export class Draft extends EventTarget {
   unconfirmedLayouts = []; // of the saves whose outcome is unknown
   isSaving = false;
   errorText = null;
+  hasConflict = false; // another operator has replaced `storedLayout`
 
   hasChanges() {
     return this.storedLayout !== null && !areEqual(this.layout, this.storedLayout);
@@ -24,7 +25,18 @@ export class Draft extends EventTarget {
   }
 
   discardChanges() {
-    [this.layout, this.errorText] = [structuredClone(this.storedLayout), null];
+    [this.layout, this.errorText, this.hasConflict] = [structuredClone(this.storedLayout), null, false];
+  }
+
+  /** Apply the draft's changes to `currentLayout`, which becomes its base. Of two changes to one name, the draft's stays. */
+  mergeChanges(currentLayout) {
+    const listMissingShapes = (layout, other, kind) => layout[kind].filter((shape) => !other[kind].some((item) => areEqual(item, shape)));
+    for (const kind of ["lines", "zones"]) {
+      const addedShapes = listMissingShapes(this.layout, this.storedLayout, kind);
+      const changedNames = [...addedShapes, ...listMissingShapes(this.storedLayout, this.layout, kind)].map((shape) => shape.name);
+      this.layout[kind] = [...structuredClone(currentLayout[kind]).filter((shape) => !changedNames.includes(shape.name)), ...addedShapes];
+    }
+    [this.storedLayout, this.errorText, this.hasConflict] = [currentLayout, null, false];
   }
 
   /** Make `currentLayout` the base if an unconfirmed save has written it, and return whether one has. */
@@ -47,6 +59,7 @@ export class Draft extends EventTarget {
   }
 
   async saveChanges(deviceId) {
+    for (const shape of [...this.layout.lines, ...this.layout.zones]) shape.name = shape.name.normalize(); // as it is stored
     const layout = structuredClone(this.layout);
     const sendLayout = () => changeCameras({ layouts: { [deviceId]: layout }, expected_layouts: { [deviceId]: this.storedLayout } });
     [this.isSaving, this.errorText] = [true, null];
@@ -60,6 +73,7 @@ export class Draft extends EventTarget {
     if (!failure) [this.storedLayout, this.unconfirmedLayouts] = [layout, []];
     else if (!failure.isRefused) this.unconfirmedLayouts.push(layout);
     [this.isSaving, this.errorText] = [false, failure?.text];
+    this.hasConflict = Boolean(failure?.isConflict);
     this.dispatchEvent(new Event("saveend"));
   }
 }

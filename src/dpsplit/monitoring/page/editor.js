@@ -103,6 +103,9 @@ export function showEditor(signal, deviceId, parts, onSaveEnd) {
     updateChildren(parts.shapes, listShapes(draft.layout), ({ kind, index }) => `${kind} ${index}`, createRow, updateRow);
     showOverlay(focusedPoint);
     parts.save.disabled = parts.discard.disabled = draft.isSaving || !draft.hasChanges();
+    setText(parts.saveState, draft.isSaving ? "Saving…" : draft.hasChanges() ? "Not saved" : "");
+    setText(parts.discard, draft.hasConflict ? "Reload" : "Discard");
+    parts.merge.hidden = !draft.hasConflict || draft.isSaving;
     parts.addLine.disabled = !draft.storedLayout || draft.layout.lines.length >= MAX_SHAPE_COUNTS.lines;
     parts.addZone.disabled = !draft.storedLayout || draft.layout.zones.length >= MAX_SHAPE_COUNTS.zones;
   }
@@ -134,6 +137,12 @@ export function showEditor(signal, deviceId, parts, onSaveEnd) {
     showDraftAndError();
     refresh();
   };
+  parts.merge.onclick = async () => {
+    const [{ value, reason }] = await Promise.allSettled([fetchLayout(deviceId)]);
+    if (reason) draft.errorText = `The merge failed: ${reason.message}`;
+    else draft.mergeChanges(value);
+    showDraftAndError();
+  };
   parts.save.onclick = () => {
     draft.saveChanges(deviceId);
     showDraftAndError();
@@ -147,5 +156,5 @@ export function showEditor(signal, deviceId, parts, onSaveEnd) {
   parts.editing.hidden = !canEdit;
   parts.overlay.classList.toggle("editing", canEdit);
   setText(parts.hint, canEdit ? EDITING_HINT : operatorDraft.hasChanges() ? KEPT_DRAFT_HINT : READ_ONLY_HINT);
-  showDraft();
+  showDraftAndError();
 }

@@ -16,8 +16,10 @@ export const STATES = {
 export const capitalizeText = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 export const formatWords = (identifier) => identifier.replaceAll("_", " ");
 export const formatCount = (value) => (value == null ? null : Math.round(value).toLocaleString());
-export const formatPercent = (fraction) => `${(100 * fraction).toFixed(fraction < 0.1 ? 2 : 1)}%`;
-export const formatSpend = (camera) => (camera.feature_epsilon ? formatPercent(camera.feature_epsilon_spent / camera.feature_epsilon) : null);
+export const formatPercent = (fraction) =>
+  fraction > 0 && fraction < 0.0001 ? "under 0.01%" : `${(100 * fraction).toFixed(fraction < 0.1 ? 2 : 1)}%`;
+export const formatSpend = ({ feature_epsilon: budget, feature_epsilon_spent: spent }) =>
+  budget ? `ε ${formatCount(spent)} (${formatPercent(spent / budget)})` : null;
 export const formatAlerts = (camera) => camera.alerts.map((alert) => capitalizeText(formatWords(alert.kind))).join(", ") || null;
 export const getCameraLink = (camera) => `#/camera/${camera.device_id}`;
 
@@ -29,16 +31,25 @@ export function createTimeFormatter(options) {
 export const formatDate = createTimeFormatter({ dateStyle: "medium" });
 export const formatTime = createTimeFormatter({ month: "short", day: "numeric", hour: "2-digit", minute: "2-digit", second: "2-digit" });
 
+const formatMonth = createTimeFormatter({ month: "short", year: "numeric" });
+/** A forecast that is over half a year ahead is not exact to the day. */
+export const formatForecast = (timeS) => (timeS > Date.now() / 1000 + 183 * 86400 ? formatMonth : formatDate)(timeS);
+
 export function formatDuration(durationS) {
   const [unitS, unit] = [[86400, "d"], [3600, "h"], [60, "min"]].find(([sizeS]) => durationS >= 2 * sizeS) ?? [1, "s"];
   return `${Math.max(1, Math.round(durationS / unitS))} ${unit}`;
 }
 
-export function formatState({ state, idle_reason: reason }) {
+export const getStateTone = (camera) => (camera.is_edge_unreachable ? "warning" : STATES[camera.state].tone);
+export const formatRate = (camera) => (camera.is_edge_unreachable ? null : camera.releases_per_s.toFixed(1));
+
+export function formatState({ state, idle_reason: reason, edge, is_edge_unreachable: isEdgeUnreachable }) {
+  if (isEdgeUnreachable) return `Unknown: ${edge} does not answer`;
   return STATES[state].label + (reason && reason !== "unknown" ? `: ${formatWords(reason)}` : "");
 }
 
-export const formatLastRelease = (camera) => (camera.state === "offloading" ? "Seconds ago" : formatTime(camera.last_release_at_s));
+export const formatLastRelease = (camera) =>
+  camera.state === "offloading" && !camera.is_edge_unreachable ? "Seconds ago" : formatTime(camera.last_release_at_s);
 
 /** A colour depends on the class's name alone, so it is the same in every view and at all times. */
 export function getClassColor(className) {

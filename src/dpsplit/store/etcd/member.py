@@ -41,7 +41,7 @@ from dpsplit.store.etcd.process import (
     read_etcd_version,
 )
 from dpsplit.store.etcd.space import clear_space_alarms, compact_database
-from dpsplit.store.etcd.versions import Version, check_upgrade
+from dpsplit.store.etcd.versions import Version, check_data_version
 from dpsplit.store.interface import COMPLETE_KEY, ROLLBACK_KEY
 from dpsplit.transport.runtime import Runtime
 
@@ -86,7 +86,7 @@ class LocalMember:
     async def check_etcd_version(self) -> None:
         """Raise unless the installed etcd may open this member's data. An upgrade can replace it at any time."""
         self.etcd_version = await asyncio.to_thread(read_etcd_version)
-        check_upgrade(self.etcd_version, self._directory.read_state().etcd_version, "this member last served with")
+        check_data_version(self._directory.read_state().etcd_version, "this member last served with")
 
     def check_caller(self, caller: Identity) -> None:
         if caller.role is Role.STORE and caller.name not in self._peer_urls:

@@ -22,16 +22,13 @@ from dpsplit.protocol.identity import Role
 from dpsplit.store.backend import MAX_BATCH_ITEM_COUNT
 from dpsplit.store.etcd.directory import compute_read_timeout_s
 from dpsplit.store.etcd.messages import Member, get_peer_url
-from dpsplit.store.etcd.versions import Version, format_version
+from dpsplit.store.etcd.versions import MAX_MINOR_VERSION, MIN_VERSION, Version, format_version
 from dpsplit.store.interface import MAX_TRANSACTION_KEY_COUNT
 from dpsplit.transport.listener import open_listener
 from dpsplit.transport.runtime import Runtime
 
 Options = dict[str, object]
 
-_MIN_VERSION = (3, 4, 14)  # earlier ones cannot force a new cluster from a log that once had a learner
-# From 3.8, etcd writes no snapshot files, for which `LocalMember._create_snapshots` would wait without end.
-_MAX_MINOR_VERSION = (3, 7)
 # etcd takes the host and port of a unix:// URL as a file name in its working directory.
 _CLIENT_SOCKET_NAME = "client:0"
 PEER_SOCKET_NAME = "peer:0"
@@ -90,10 +87,10 @@ def read_etcd_version() -> Version:
     result = run_program("etcd", "--version")
     match = re.search(r"^etcd Version: (\d+)\.(\d+)\.(\d+)", result.stdout, re.MULTILINE)
     version = tuple(map(int, match.groups())) if match else ()
-    if version < _MIN_VERSION or version[:2] > _MAX_MINOR_VERSION:
+    if version < MIN_VERSION or version[:2] > MAX_MINOR_VERSION:
         first_line = (result.stdout + result.stderr).partition("\n")[0]
         raise DpsplitError(
-            f'store.kind = "etcd" needs etcd {format_version(_MIN_VERSION)} to {format_version(_MAX_MINOR_VERSION)} '
+            f'store.kind = "etcd" needs etcd {format_version(MIN_VERSION)} to {format_version(MAX_MINOR_VERSION)} '
             f"first on PATH; `{shutil.which('etcd')} --version` printed {first_line!r}"
         )
     return version

@@ -25,7 +25,7 @@ from dpsplit.store.etcd.peer_guard import PeerGuard
 from dpsplit.store.etcd.restart_plan import find_damaged_name, plan_restart
 from dpsplit.store.etcd.slow_leader import answer_ping, watch_disk_latency, watch_link_latency
 from dpsplit.store.etcd.space import clear_space_alarms
-from dpsplit.store.etcd.versions import check_upgrade
+from dpsplit.store.etcd.versions import check_data_version
 from dpsplit.store.interface import Transaction
 from dpsplit.store.service import StoreService
 from dpsplit.transport.rpc_server import Handlers, serve_methods
@@ -183,7 +183,7 @@ class _Supervisor:
         if own_status.run_id != self._member.run_id:
             return
         for endpoint, status in statuses.items():
-            check_upgrade(own_status.etcd_version, status.etcd_version, f"the member {endpoint.name} has")
+            check_data_version(status.etcd_version, f"the member {endpoint.name} has")
         if voter is not None or len(statuses) < len(self._others):
             self._election_deadline_s = time.monotonic() + _ELECTION_TIMEOUT_S
         if voter is None:
@@ -219,7 +219,7 @@ class _Supervisor:
         await self._member.check_disk()
         self._log_state("the member rejoins as a learner")
         await self._member.check_etcd_version()
-        check_upgrade(self._member.etcd_version, voter_status.etcd_version, f"the member {voter.name} has")
+        check_data_version(voter_status.etcd_version, f"the member {voter.name} has")
         request = messages.AdmitRequest(voter_status.run_id, voter_status.members, self._member.peer_url)
         admission = await self._runtime.client.call_method(
             voter, messages.ADMIT_LEARNER, request, timeout_s=_MEMBERSHIP_TIMEOUT_S

@@ -1,24 +1,21 @@
-"""The order in which etcd can be upgraded, from its upgrade guides. No I/O."""
+"""The etcd versions that the fault tests have run. journal/etcd-upgrades-and-space.md lists what later ones change."""
 
 from dpsplit.common.errors import InvalidInputError
 
 Version = tuple[int, ...]  # empty if unknown
 
-# By minor version: the oldest release that it can follow, or share a cluster with. Before 3.5.26, a member can store
-# promoted members as learners and keep removed ones, with which 3.6 refuses to start.
-_MIN_PREDECESSORS: dict[Version, Version] = {(3, 6): (3, 5, 26), (3, 7): (3, 6, 11)}
+MIN_VERSION = (3, 4, 14)  # earlier ones cannot force a new cluster from a log that once had a learner
+MAX_MINOR_VERSION = (3, 5)
 
 
 def format_version(version: Version) -> str:
     return ".".join(map(str, version))
 
 
-def check_upgrade(installed: Version, earlier: Version, subject: str) -> None:
-    """Raise unless etcd `installed` can take over data from `earlier`, which `subject` describes."""
-    major, minor = installed[:2]
-    required = _MIN_PREDECESSORS.get((major, minor), (major, minor - 1, 0))
-    if earlier and earlier < required:
+def check_data_version(version: Version, subject: str) -> None:
+    """Raise unless a supported etcd can take over data from etcd `version`, which `subject` describes."""
+    if version[:2] > MAX_MINOR_VERSION:
         raise InvalidInputError(
-            f"etcd {format_version(installed)} is installed, but {subject} {format_version(earlier)}. Nothing was "
-            f"changed: first run every member on etcd {format_version(required)} or a later patch release"
+            f"{subject} etcd {format_version(version)}, whose data etcd {format_version(MAX_MINOR_VERSION)} cannot "
+            "read. Nothing was changed: take a backup with the earlier dpsplit, and restore it into a reset store"
         )
