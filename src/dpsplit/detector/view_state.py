@@ -12,17 +12,19 @@ from numpy.typing import NDArray
 from dpsplit.detector.frames import INPUT_SCALE
 from dpsplit.detector.sampling import CameraImage, fit_image
 from dpsplit.detector.view import CameraView
-from dpsplit.privacy.emission import compute_ramp
-
-Tiles = NDArray[np.float32]  # one row of edge strengths per tile
+from dpsplit.detector.view_kernels import (
+    blend_tiles,
+    count_stray_marks,
+    measure_detail,
+    measure_edges,
+    measure_largest_change,
+    measure_match,
+)
 
 _CHECK_INTERVAL_S = 0.25
 _MAX_STEP_S = 2.0  # a gap in the video counts as this long
 _BLOCK_SIZE, _TILE_SIZE = 4 * INPUT_SCALE, 6  # input pixels per thumbnail pixel, and thumbnail pixels per tile
-_HALF_EDGE_CONTRAST = 10  # in levels of brightness; a sensor's noise gives up to 2
 # Each pair is the start and the end of a smooth step.
-_DETAIL_RANGE = (0.08, 0.15)  # the deviation of the edge strengths in a tile
-_CORRELATION_RANGE = (0.45, 0.75)
 _MATCH_RANGE = (0.2, 0.4)  # the fraction of the detailed tiles that match
 _STEADY_MATCH_RANGE = (0.7, 0.9)  # a new view must match its own last second this well
 # Traffic moves farther between the checks of a slow camera, so its match gets up to this allowance.
@@ -37,7 +39,8 @@ _CERTAIN_MOVE_RANGE = (0.9, 1.0)  # a turn with this probability is no drive, an
 _REPEATED_TURN_RANGE_S = (70.0, 80.0)  # after trips of this total duration, turns add up to a drive again
 _STEADY_RANGE_S = (5.0, 10.0)  # a camera is fixed once it has kept one view for this long
 # A message such as "VIDEO LOSS" marks two adjacent rows of tiles on a uniform background. It may blink or jump.
-_MARK_CONTRAST_RANGE, _STRAY_MARK_RANGE, _MESSAGE_CHANGE_RANGE = (3.0, 6.0), (0.5, 1.5), (3.0, 6.0)
+_STRAY_MARK_RANGE = (0.5, 1.5)
+_MESSAGE_CHANGE_RANGE = (3.0, 6.0)
 _MIN_MESSAGE_SCREEN_ROW_COUNT = 3
 _MIN_USUAL_DETAIL = 0.08
 _MIN_TILE_COUNT = 10
@@ -64,10 +67,13 @@ class ViewMonitor:
         is_inner = (tile_rows > 0) & (tile_rows < len(is_visible) // _TILE_SIZE - 1)
         self._shows_cover = is_inner | (is_inner.sum() < _MIN_TILE_COUNT)
         self._inner_indexes, self._inner_rows = self._tile_indexes[is_inner], tile_rows[is_inner]
-        self._inner_levels = self._other_levels = np.zeros(self._inner_indexes.shape, np.float32)
+        self._has_message_screen = len(np.unique(self._inner_rows)) >= _MIN_MESSAGE_SCREEN_ROW_COUNT
+        self._inner_levels = np.zeros(self._inner_indexes.shape, np.float32)
+        self._other_levels = np.zeros_like(self._inner_levels)
         self._message_change = self._confirmed_s = self._extension_s = self._is_adopted = 0.0
         self._checked_at_s = -math.inf
-        self._reference = self._recent = np.zeros(self._tile_indexes.shape, np.float32)
+        self._reference = np.zeros(self._tile_indexes.shape, np.float32)
+        self._recent = np.zeros_like(self._reference)
         self._usual_detail = self._age_s = self._steady_s = self._covered_s = self._moved_s = self._motion_s = 0.0
         self._still_s, self._trip_s = _TRIP_END_RANGE_S[1], 0.0
         self.covered_probability = self.moved_probability = 0.0
@@ -80,12 +86,12 @@ class ViewMonitor:
         self._checked_at_s, step_s = timestamp_s, min(elapsed_s, _MAX_STEP_S if self._age_s else _CHECK_INTERVAL_S)
         self._age_s += step_s
         thumbnail = fit_image(image, self._letterbox).compute_thumbnail(self._content, _BLOCK_SIZE)
-        tiles = _measure_edges(thumbnail, self._tile_indexes)
-        detail = float(_measure_detail(tiles[self._shows_cover]).mean())
+        tiles = measure_edges(thumbnail, self._tile_indexes)
+        detail = measure_detail(tiles, self._shows_cover)
         is_open = _step(detail / max(self._usual_detail, _MIN_USUAL_DETAIL), _DETAIL_RATIO_RANGE)
         is_open *= 1 - self._observe_message(thumbnail)
-        is_displaced = is_open * (1 - _step(_measure_match(tiles, self._reference), _MATCH_RANGE))
-        recent_match = _measure_match(tiles, self._recent)
+        is_displaced = is_open * (1 - _step(measure_match(tiles, self._reference), _MATCH_RANGE))
+        recent_match = measure_match(tiles, self._recent)
         is_changing = is_open * (1 - _step(recent_match, _MATCH_RANGE))
         steady_match = recent_match + _SLOW_MATCH_ALLOWANCE * _step(step_s, _SLOW_STEP_RANGE_S)
         is_unsteady = max(is_changing, is_displaced * (1 - _step(steady_match, _STEADY_MATCH_RANGE)))
@@ -104,9 +110,9 @@ class ViewMonitor:
         # The reference waits while the view is covered, or displaced and not yet adopted.
         weight = is_open * max(step_s / min(self._age_s, _REFERENCE_TIME_CONSTANT_S), is_adopted)
         weight *= 1 - is_fixed * is_displaced * (1 - is_adopted)
-        self._reference = self._reference + weight * (tiles - self._reference)
+        blend_tiles(self._reference, tiles, weight)
         self._usual_detail += weight * (detail - self._usual_detail)
-        self._recent = self._recent + is_open * min(1, step_s / _RECENT_TIME_CONSTANT_S) * (tiles - self._recent)
+        blend_tiles(self._recent, tiles, is_open * min(1, step_s / _RECENT_TIME_CONSTANT_S))
 
     def _update_adoption(self, is_confirmed: float, is_held: float, is_changing: float, step_s: float) -> float:
         """Return the weight of the current view in the reference.
@@ -122,20 +128,17 @@ class ViewMonitor:
 
     def _observe_message(self, thumbnail: NDArray[np.float32]) -> float:
         """Return to what degree the picture is a message on an empty screen."""
-        if len(np.unique(self._inner_rows)) < _MIN_MESSAGE_SCREEN_ROW_COUNT:
+        if not self._has_message_screen:
             return 0.0
         levels = thumbnail[1:-1, 1:-1].take(self._inner_indexes)
-        has_changed, is_new = (
-            _step(float(np.abs(levels - old_levels).max()), _MESSAGE_CHANGE_RANGE)
-            for old_levels in (self._inner_levels, self._other_levels)
-        )
+        has_changed = _step(measure_largest_change(levels, self._inner_levels), _MESSAGE_CHANGE_RANGE)
+        is_new = _step(measure_largest_change(levels, self._other_levels), _MESSAGE_CHANGE_RANGE)
         # `_other_levels` is the picture before the latest change. Movement gives new pictures in consecutive checks.
-        self._other_levels = self._other_levels + has_changed * (self._inner_levels - self._other_levels)
+        blend_tiles(self._other_levels, self._inner_levels, has_changed)
         is_moving = min(has_changed, is_new, self._message_change)
         self._inner_levels, self._message_change = levels, min(has_changed, is_new)
-        marks = compute_ramp(np.abs(levels - np.median(levels)).max(1), _MARK_CONTRAST_RANGE)
-        row_marks = np.bincount(self._inner_rows, marks)
-        stray_count = float(row_marks.sum() - (row_marks[1:] + row_marks[:-1]).max())
+        median_level = np.sort(levels, axis=None).item(levels.size // 2)
+        stray_count = count_stray_marks(levels, self._inner_rows, median_level)
         return (1 - _step(stray_count, _STRAY_MARK_RANGE)) * (1 - is_moving)
 
     def _observe_motion(self, is_unsteady: float, step_s: float) -> None:
@@ -177,28 +180,6 @@ def _split_into_tiles(image: NDArray[np.intp]) -> NDArray[np.intp]:
     height, width = (size // _TILE_SIZE for size in image.shape)
     tiles = image[: height * _TILE_SIZE, : width * _TILE_SIZE].reshape(height, _TILE_SIZE, width, _TILE_SIZE)
     return tiles.swapaxes(1, 2).reshape(height * width, _TILE_SIZE**2)
-
-
-def _measure_edges(thumbnail: NDArray[np.float32], tile_indexes: NDArray[np.intp]) -> Tiles:
-    """Return edge strengths between 0 and 1, less each tile's mean. A smooth gradient of light has none."""
-    center, above, below, left, right = _list_neighbors(thumbnail)
-    contrasts = np.abs(above + below - 2 * center) + np.abs(left + right - 2 * center)
-    tiles = (contrasts**2 / (contrasts**2 + _HALF_EDGE_CONTRAST**2)).take(tile_indexes)
-    return tiles - tiles.mean(1, keepdims=True)
-
-
-def _measure_detail(tiles: Tiles) -> NDArray[np.float32]:
-    return compute_ramp(np.sqrt(np.vecdot(tiles, tiles) / _TILE_SIZE**2), _DETAIL_RANGE)
-
-
-def _measure_match(tiles: Tiles, old_tiles: Tiles) -> float:
-    """Return the fraction of the tiles with detail in both pictures that have it at the same positions."""
-    correlations = np.vecdot(tiles, old_tiles) / np.sqrt(
-        np.vecdot(tiles, tiles) * np.vecdot(old_tiles, old_tiles) + 1e-9
-    )
-    weights = _measure_detail(tiles) * _measure_detail(old_tiles)
-    # Half a matching tile is the prior, so that pictures without common detail do not count as different.
-    return (float(weights @ compute_ramp(correlations, _CORRELATION_RANGE)) + 0.5) / (float(weights.sum()) + 0.5)
 
 
 def _step(value: float, limits: tuple[float, float]) -> float:
