@@ -1,4 +1,4 @@
-"""GStreamer's RTSP server on loopback: `/usr/bin/python3 rtsp_server.py H264_FILE PORT USER PASSWORD`.
+"""GStreamer's RTSP server on loopback: `/usr/bin/python3 rtsp_server.py MP4_FILE PORT USER PASSWORD PAYLOADER`.
 
 It runs on Debian's interpreter, which has the bindings. Each connection plays the file from its start, in real time.
 """
@@ -10,10 +10,10 @@ import gi
 gi.require_versions({"Gst": "1.0", "GstRtsp": "1.0", "GstRtspServer": "1.0"})
 from gi.repository import GLib, Gst, GstRtsp, GstRtspServer  # noqa: E402
 
-path, port, user, password = sys.argv[1:]
+path, port, user, password, payloader = sys.argv[1:]
 Gst.init(None)
 factory = GstRtspServer.RTSPMediaFactory()
-factory.set_launch(f'( filesrc location="{path}" ! qtdemux ! rtph264pay name=pay0 pt=96 config-interval=-1 )')
+factory.set_launch(f'( filesrc location="{path}" ! qtdemux ! {payloader} name=pay0 )')
 factory.set_protocols(GstRtsp.RTSPLowerTrans.TCP)
 permissions = GstRtspServer.RTSPPermissions()
 for permission in ("media.factory.access", "media.factory.construct"):

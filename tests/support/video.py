@@ -29,7 +29,8 @@ def write_test_pattern(path, *, size="320x180", fps=15, duration_s=2, options=()
 
 
 class RtspServer:
-    def __init__(self, video_path):
+    def __init__(self, video_path, payloader="rtph264pay config-interval=-1"):
+        self.payloader = payloader
         self.port = next(generate_free_ports())
         self.video_path = video_path
         self.url = f"rtsp://viewer:{RTSP_PASSWORD}@127.0.0.1:{self.port}/street"
@@ -37,7 +38,7 @@ class RtspServer:
     def start(self):
         script_path = Path(__file__).with_name("rtsp_server.py")
         arguments = ["/usr/bin/python3", "-I", script_path, self.video_path, str(self.port), "viewer", RTSP_PASSWORD]
-        self.process = subprocess.Popen(arguments, stdout=subprocess.PIPE)
+        self.process = subprocess.Popen([*arguments, self.payloader], stdout=subprocess.PIPE)
         assert self.process.stdout.readline() == b"ready\n", "install the GStreamer packages that .ci/run lists"
 
     def stop(self):

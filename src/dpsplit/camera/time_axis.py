@@ -19,7 +19,7 @@ _MAX_REGULAR_STEP_FACTOR = 1.5  # of the usual interval. A longer step needs an 
 _EARLINESS_FACTOR = 0.75  # of the usual interval: how much earlier than all others a frame may arrive
 _MIN_EARLINESS_S = 0.03
 _MAX_CLOCK_DRIFT = 0.01  # the rate at which the earliest arrival is forgotten
-_MIN_PAUSE_S = 0.5  # a replaced time includes a pause of the source that is at least this long
+_MIN_PAUSE_S = 0.5  # a proposed offset includes a pause of the source that is at least this long
 _INTERVAL_COUNT = 9  # whose median is the usual interval
 _DEFAULT_INTERVAL_S = 0.04
 
@@ -32,6 +32,7 @@ class TimeAxis:
         self._timestamp_s: float | None = None
         self._repetition_count = 0  # of that timestamp
         self._time_s = 0.0
+        self._arrived_at_s = 0.0
         self._trusted_time_s = 0.0  # of the latest frame whose timestamp was not replaced
         self._offset_s = 0.0
         self._proposed_offset_s = 0.0
@@ -48,6 +49,7 @@ class TimeAxis:
         self._lead_s = max(self._lead_s - _MAX_CLOCK_DRIFT * (time_s - self._time_s), time_s - arrived_at_s)
         self._timestamp_s = timestamp_s
         self._time_s = time_s
+        self._arrived_at_s = arrived_at_s
         return time_s
 
     def _record_step(self, step_s: float) -> None:
@@ -67,12 +69,13 @@ class TimeAxis:
         valid_steps_s = [step_s for step_s in steps_s if _MIN_STEP_S <= step_s <= max_step_s]
         if valid_steps_s:
             time_s = self._time_s + min(valid_steps_s, key=lambda step_s: abs(step_s - interval_s))
-            self._offset_s = time_s - timestamp_s
+            self._offset_s = self._proposed_offset_s = time_s - timestamp_s
             self._trusted_time_s = time_s
-        else:
-            has_paused = elapsed_s > interval_s + _MIN_PAUSE_S
-            time_s = self._time_s + interval_s * (math.floor(elapsed_s / interval_s) if has_paused else 1)
-            if time_s > self._trusted_time_s + STALL_TIMEOUT_S:
-                raise UnavailableError(f"the source's timestamps have not advanced for {STALL_TIMEOUT_S:g} s")
-        self._proposed_offset_s = time_s - timestamp_s
+            return time_s
+        if self._time_s > self._trusted_time_s + STALL_TIMEOUT_S:
+            raise UnavailableError(f"the source's timestamps have not advanced for {STALL_TIMEOUT_S:g} s")
+        time_s = self._time_s + interval_s
+        pause_s = min(elapsed_s, arrived_at_s - self._arrived_at_s) - interval_s
+        skipped_count = round(pause_s / interval_s) if pause_s > _MIN_PAUSE_S else 0
+        self._proposed_offset_s = time_s + skipped_count * interval_s - timestamp_s
         return time_s

@@ -25,7 +25,7 @@ from dpsplit.common.errors import InvalidInputError
 _DEFAULT_PORTS = {"rtsp": 554, "rtsps": 322}
 _MAX_REDIRECT_COUNT = 5
 _MAX_ATTEMPT_COUNT = 3  # of a request: without credentials, with them, and with a renewed nonce
-_MAX_EARLY_PACKET_COUNT = 256  # that precede the response to PLAY
+_MAX_EARLY_PACKET_COUNT = 1024  # that precede the response to PLAY
 _POLL_INTERVAL_S = 0.25
 _RECEIVE_SIZE_BYTES = 2**16  # more than a TLS record, so that no byte stays in the TLS layer
 _DEFAULT_SESSION_TIMEOUT_S = 60
