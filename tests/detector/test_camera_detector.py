@@ -118,7 +118,14 @@ def test_single_skipped_frame_is_no_slow_board():
 def test_shifting_uses_no_output_of_a_replaced_model(monkeypatch):
     detector = build_detector()
     assert len(detector.shift_observation(FRAMES[0], timestamp_s=0).candidates) > 1
-    monkeypatch.setattr(detector.network, "compute_candidates", lambda *_: LOCAL_BOXES[:1])
+    monkeypatch.setattr(detector.network, "detect_objects", lambda *_: LOCAL_BOXES[:1])
     assert len(detector.shift_observation(FRAMES[1], timestamp_s=1).candidates) > 1
     detector.load_model(detector.model)
     assert len(detector.shift_observation(FRAMES[2], timestamp_s=2).candidates) == 1
+
+
+def test_camera_and_training_give_the_network_the_same_inputs():
+    detector = build_detector()
+    for index, frame in enumerate(FRAMES):
+        expected = detector.network.compute_candidates(detector.build_input(frame), index / 15)
+    np.testing.assert_array_equal(detect_last_frame(FRAMES).candidates, expected)

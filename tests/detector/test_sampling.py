@@ -4,7 +4,8 @@ import pytest
 from PIL import Image
 
 from dpsplit.camera.calibration import Calibration, Mask
-from dpsplit.detector.frames import Letterbox
+from dpsplit.detector.background import stack_blocks
+from dpsplit.detector.frames import Letterbox, get_planes
 from dpsplit.detector.images import PlanarImage, get_yuv_color_space
 from dpsplit.detector.sampling import fit_image, resize_image
 from dpsplit.detector.view import CameraView
@@ -100,6 +101,19 @@ def test_smaller_input_is_a_subset_of_the_larger_one():
     warp = SecretWarp(CameraView(fps=15, warp_secret=b"a", letterbox=Letterbox(640, 350), masks=((9, 40, 30, 77),)))
     image = wrap_planes(draw_planes(640, 350))
     np.testing.assert_array_equal(warp.transform_frame(image, 1), warp.transform_frame(image)[::2, ::2])
+
+
+@pytest.mark.parametrize("input_scale", [1, 2])
+@pytest.mark.parametrize("masks", [(), ((9, 40, 30, 77),), ((0, 0, 256, 192),)])
+def test_stacked_frame_has_the_pixels_of_the_planar_one(input_scale, masks):
+    view = CameraView(fps=15, warp_secret=b"a", letterbox=Letterbox(640, 345), masks=masks)
+    warp = SecretWarp(view)
+    for seed in range(2):
+        image = fit_image(wrap_planes(draw_planes(640, 345, seed)), view.letterbox)
+        planes = get_planes(warp.transform_frame(image, input_scale))
+        frame = warp.stack_frame(image, input_scale)
+        np.testing.assert_array_equal(frame.blocks, stack_blocks(planes))
+        np.testing.assert_array_equal(frame.planes, planes[:, ::input_scale, ::input_scale])
 
 
 def test_planes_of_another_size_are_refused():

@@ -3,7 +3,6 @@
 import math
 
 import numpy as np
-from numpy.typing import NDArray
 
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, Pixels, get_planes
 from dpsplit.detector.motion_kernels import FEATURE_COUNT as FEATURE_COUNT
@@ -11,9 +10,9 @@ from dpsplit.detector.motion_kernels import (
     UNIT_GAIN_CODE,
     compute_motion,
     estimate_gain_code,
+    find_medians,
     measure_view_change,
     scale_values,
-    stack_words,
 )
 
 _SAMPLE_COUNT = 11
@@ -32,14 +31,9 @@ class BackgroundModel:
         self._median = self._previous_frame = self._samples[0]
         self._start_s = self._last_match_s = self._view_check_s = 0.0
 
-    @property
-    def latest_frame(self) -> Pixels:
-        """The latest frame in box coordinates, uint8[3, 192, 256]. A later frame replaces it, and never changes it."""
-        return self._previous_frame
-
-    def skip_frame(self, pixels: Pixels) -> None:
+    def skip_frame(self, frame: Pixels) -> None:
         """Add a frame on which the network does not run. It is only the previous frame of the next one."""
-        self._previous_frame = _reduce_frame(pixels)
+        self._previous_frame = frame
 
     def compute_features(self, pixels: Pixels, timestamp_s: float) -> Pixels:
         """Add an input frame of 256 x 192 pixels or a multiple, and return the motion input, uint8[4, 192, 256].
@@ -47,7 +41,12 @@ class BackgroundModel:
         The planes are the difference to the background, its chroma, the difference to the previous frame, and half
         the signed difference of the green channel to the background, plus 128.
         """
-        frame = _reduce_frame(pixels)
+        return _unstack_blocks(self.add_frame(reduce_frame(pixels), timestamp_s))
+
+    def add_frame(self, frame: Pixels, timestamp_s: float) -> Pixels:
+        """Return `compute_features` after `stack_blocks`. The model keeps `frame`, uint8[3, 192, 256]."""
+        if frame.shape != self._median.shape:
+            raise ValueError(f"frame must have the shape {self._median.shape}, got {frame.shape}")
         if timestamp_s < max(self._sample_times_s, default=math.inf):
             self._sample_times_s = []
             self._median = self._previous_frame = frame
@@ -88,7 +87,7 @@ class BackgroundModel:
         return int(order[1 + np.argmin(times_s[2:] - times_s[:-2])])
 
 
-def _reduce_frame(pixels: Pixels) -> Pixels:
+def reduce_frame(pixels: Pixels) -> Pixels:
     """Return a copy of the planes at every `step`-th row and column."""
     step = len(pixels) // FRAME_HEIGHT
     if pixels.shape != (step * FRAME_HEIGHT, step * FRAME_WIDTH, 3):
@@ -98,8 +97,15 @@ def _reduce_frame(pixels: Pixels) -> Pixels:
 
 def stack_blocks(planes: Pixels) -> Pixels:
     """Rearrange `planes` to one position for each block of 4 x 4 pixels. Its channels are by plane, row and column."""
-    words: NDArray[np.uint32] = stack_words(np.ascontiguousarray(planes).view(np.uint32))
-    return words.view(np.uint8)
+    plane_count, row_count, column_count = planes.shape
+    words = planes.view(np.uint32).reshape(plane_count, row_count // 4, 4, column_count // 4)
+    return words.transpose(1, 3, 0, 2).reshape(row_count // 4, column_count // 4, -1).view(np.uint8)
+
+
+def _unstack_blocks(blocks: Pixels) -> Pixels:
+    row_count, column_count, _ = blocks.shape
+    words = blocks.view(np.uint32).reshape(row_count, column_count, -1, 4)
+    return words.transpose(2, 0, 3, 1).reshape(-1, 4 * row_count, column_count).view(np.uint8)
 
 
 def _scale_pixels(pixels: Pixels, gain_code: int) -> Pixels:
@@ -108,10 +114,6 @@ def _scale_pixels(pixels: Pixels, gain_code: int) -> Pixels:
 
 
 def compute_median(samples: Pixels) -> Pixels:
-    """A partial bubble sort of whole images, because `np.median` sorts each pixel on its own, without SIMD."""
-    images = list(samples)
-    for end in range(len(images) - 1, len(images) // 2 - 1, -1):
-        for index in range(end):
-            first, second = images[index : index + 2]
-            images[index : index + 2] = np.minimum(first, second), np.maximum(first, second)
-    return images[len(images) // 2].copy()
+    """Return the median of an odd number of images. `np.median` sorts each pixel on its own, without SIMD."""
+    medians: Pixels = find_medians(samples.reshape(len(samples), -1, samples.shape[-1]))
+    return medians.reshape(samples.shape[1:])

@@ -1,7 +1,7 @@
 """All pixel work of one camera. Everything here derives from the clean frame, and stays on the device."""
 
 from dpsplit.detector.boxes import compute_local_boxes, fuse_reply
-from dpsplit.detector.frames import Boxes, Pixels
+from dpsplit.detector.frames import INPUT_SCALE, Boxes, Pixels, get_planes
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.network import Network
@@ -55,8 +55,10 @@ class CameraDetector:
     def observe_frame(self, image: CameraImage, *, timestamp_s: float) -> Observation:
         """Run the network on `image`."""
         image = fit_image(image, self.view.letterbox)
-        candidates = self.network.compute_candidates(self.build_input(image), timestamp_s)
-        self._shifter = CandidateShifter(candidates, self.network.background.latest_frame, timestamp_s)
+        frame = self._warp.stack_frame(image, INPUT_SCALE)
+        motion = self.network.background.add_frame(frame.planes, timestamp_s)
+        candidates = self.network.detect_objects({"image": frame.blocks[None], "motion": motion[None]})
+        self._shifter = CandidateShifter(candidates, frame.planes, timestamp_s)
         self._latest_stillness = self._stillness.measure_candidates(candidates, timestamp_s)
         return self._build_observation(image, candidates, timestamp_s, is_skipped=False)
 
@@ -65,9 +67,9 @@ class CameraDetector:
         if self._shifter is None or timestamp_s < self._shifter.timestamp_s:
             return self.observe_frame(image, timestamp_s=timestamp_s)
         image = fit_image(image, self.view.letterbox)
-        background = self.network.background
-        background.skip_frame(self._warp.transform_frame(image, input_scale=1))
-        candidates = self._shifter.shift_candidates(background.latest_frame, timestamp_s)
+        planes = get_planes(self._warp.transform_frame(image, input_scale=1))
+        self.network.background.skip_frame(planes)
+        candidates = self._shifter.shift_candidates(planes, timestamp_s)
         return self._build_observation(image, candidates, timestamp_s, is_skipped=True)
 
     def _build_observation(

@@ -18,7 +18,7 @@ _Function = TypeVar("_Function", bound=Callable[..., Any])
 # The files whose functions and constants the kernels of other files use.
 _SOURCE_PATTERNS = (
     "detector/compilation.py",
-    "detector/box_kernels.py",
+    "detector/*_kernels.py",
     "detector/frames.py",
     "detector/images.py",
     "detector/replies.py",

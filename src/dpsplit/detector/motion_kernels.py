@@ -9,6 +9,7 @@ from numpy import int16, uint8, uint16
 
 from dpsplit.detector.compilation import Array, compile_inline, compile_kernel, describe_input
 from dpsplit.detector.frames import PADDING_VALUE
+from dpsplit.detector.sampling_kernels import BLOCK_SIZE, stack_rows
 
 FEATURE_COUNT = 4
 # A gain code is a ratio of brightness times this.
@@ -19,8 +20,8 @@ _MAX_GAIN = 2
 _GAIN_SAMPLE_STEP = 8
 # A pixel has changed if it differs from the background by more than this, and from the previous frame by under half.
 _CHANGE_THRESHOLD = 16
-# A square of this side has changed if more than `_MAX_CHANGED_COUNT` of the pixels at every fourth position have.
-_VIEW_BLOCK_SIZE = 32
+# A square of this many blocks a side has changed if the first pixels of more than `_MAX_CHANGED_COUNT` blocks have.
+_SQUARE_SIZE = 8
 _MAX_CHANGED_COUNT = 4
 
 _PLANES = describe_input(types.uint8, 3)
@@ -66,9 +67,10 @@ def estimate_gain_code(frame: Array, background: Array) -> int:
 
 @compile_kernel(_PLANES, _PLANES, _PLANES, types.int64)
 def compute_motion(frame: Array, previous_frame: Array, background: Array, gain_code: int) -> Array:
-    """Return the planes of `BackgroundModel.compute_features`. `gain_code` scales `background`."""
+    """Return the stacked planes of `BackgroundModel.compute_features`. `gain_code` scales `background`."""
     _, height, width = frame.shape
-    features = np.empty((FEATURE_COUNT, height, width), uint8)
+    blocks = np.empty((height // BLOCK_SIZE, width // BLOCK_SIZE, FEATURE_COUNT * BLOCK_SIZE**2), uint8)
+    features = np.empty((FEATURE_COUNT, BLOCK_SIZE, width), uint8)
     differences = np.empty((3, width), int16)
     steps = np.empty((3, width), uint8)
     for row in range(height):
@@ -81,39 +83,51 @@ def compute_motion(frame: Array, previous_frame: Array, background: Array, gain_
         for column in range(width):
             highest = max(differences[0, column], differences[1, column], differences[2, column])
             lowest = min(differences[0, column], differences[1, column], differences[2, column])
-            features[0, row, column] = _compress_range(max(highest, int16(-lowest)))
-            features[1, row, column] = _compress_range(min(int16(highest - lowest), int16(255)))
+            features[0, row % BLOCK_SIZE, column] = _compress_range(max(highest, int16(-lowest)))
+            features[1, row % BLOCK_SIZE, column] = _compress_range(min(int16(highest - lowest), int16(255)))
         for column in range(width):
-            features[2, row, column] = _compress_range(max(steps[0, column], steps[1, column], steps[2, column]))
-            features[3, row, column] = (differences[1, column] >> 1) + 128
-    return features
+            features[2, row % BLOCK_SIZE, column] = _compress_range(
+                max(steps[0, column], steps[1, column], steps[2, column])
+            )
+            features[3, row % BLOCK_SIZE, column] = (differences[1, column] >> 1) + 128
+        if row % BLOCK_SIZE == BLOCK_SIZE - 1:
+            stack_rows(features, blocks[row // BLOCK_SIZE])
+    return blocks
 
 
 @compile_kernel(_PLANES)
-def measure_view_change(features: Array) -> float:
+def measure_view_change(blocks: Array) -> float:
     """Return the fraction of the squares in which still pixels differ from the background, as they do after a shift."""
-    _, height, width = features.shape
-    block_count = changed_block_count = 0
-    for top in range(0, height, _VIEW_BLOCK_SIZE):
-        for left in range(0, width, _VIEW_BLOCK_SIZE):
+    height, width, _ = blocks.shape
+    square_count = changed_square_count = 0
+    for top in range(0, height, _SQUARE_SIZE):
+        for left in range(0, width, _SQUARE_SIZE):
             changed_count = 0
-            for row in range(top, min(top + _VIEW_BLOCK_SIZE, height), 4):
-                for column in range(left, min(left + _VIEW_BLOCK_SIZE, width), 4):
-                    is_still = features[2, row, column] < _compress_range(_CHANGE_THRESHOLD // 2)
-                    changed_count += is_still & (features[0, row, column] > _compress_range(_CHANGE_THRESHOLD))
-            block_count += 1
-            changed_block_count += changed_count > _MAX_CHANGED_COUNT
-    return changed_block_count / block_count
+            for row in range(top, min(top + _SQUARE_SIZE, height)):
+                for column in range(left, min(left + _SQUARE_SIZE, width)):
+                    is_still = blocks[row, column, 2 * BLOCK_SIZE**2] < _compress_range(_CHANGE_THRESHOLD // 2)
+                    changed_count += is_still & (blocks[row, column, 0] > _compress_range(_CHANGE_THRESHOLD))
+            square_count += 1
+            changed_square_count += changed_count > _MAX_CHANGED_COUNT
+    return changed_square_count / square_count
 
 
-@compile_kernel(describe_input(types.uint32, 3))
-def stack_words(words: Array) -> Array:
-    """Do the work of `stack_blocks`. Each word is four adjacent pixels."""
-    plane_count, height, word_count = words.shape
-    blocks = np.empty((height // 4, word_count, 4 * plane_count), np.uint32)
-    for row in range(height // 4):
-        for plane in range(plane_count):
-            for column in range(word_count):
-                for offset in range(4):
-                    blocks[row, column, 4 * plane + offset] = words[plane, 4 * row + offset, column]
-    return blocks
+@compile_kernel(_PLANES)
+def find_medians(samples: Array) -> Array:
+    """Return the median along the first axis, by a partial selection sort of whole rows, which has no branches."""
+    sample_count, height, width = samples.shape
+    medians = np.empty((height, width), uint8)
+    rows = np.empty((sample_count, width), uint8)
+    for row in range(height):
+        for index in range(sample_count):
+            for column in range(width):
+                rows[index, column] = samples[index, row, column]
+        for end in range(sample_count - 1, sample_count // 2 - 1, -1):
+            for index in range(end):
+                for column in range(width):
+                    lowest = min(rows[index, column], rows[end, column])
+                    rows[end, column] = max(rows[index, column], rows[end, column])
+                    rows[index, column] = lowest
+        for column in range(width):
+            medians[row, column] = rows[sample_count // 2, column]
+    return medians

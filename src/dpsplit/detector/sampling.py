@@ -1,6 +1,6 @@
 """Which samples of a source each input pixel reads. Every caller's pixels, YUV or RGB, pass through here.
 
-`fit_image` averages a plane that has several samples per input pixel. `FittedImage.sample_pixels` then does the rest
+`fit_image` averages a plane that has several samples per input pixel. `FittedImage.sample_planes` then does the rest
 of the resizing together with a `PixelMap`, which holds the warp and the masks.
 """
 
@@ -9,36 +9,47 @@ import math
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, INPUT_SCALE, INPUT_SHAPE, Letterbox, Pixels
 from dpsplit.detector.images import COEFFICIENT_BIT_COUNT, ColorSpace, PlanarImage
-from dpsplit.detector.sampling_kernels import GAIN_BIT_COUNT, average_blocks, sample_planes, sum_blocks
+from dpsplit.detector.sampling_kernels import (
+    BLOCK_SIZE,
+    GAIN_BIT_COUNT,
+    SHIFT_BIAS,
+    average_blocks,
+    sample_planes,
+    sum_blocks,
+)
 
 Area: TypeAlias = tuple[slice, slice]  # rows and columns of the input
 
+MAX_SHIFT = SHIFT_BIAS - 1
+_NO_BLOCKS = np.empty((0, 0, 0), np.uint8)
 _WHOLE_FRAME = Letterbox(FRAME_WIDTH, FRAME_HEIGHT)
 _LETTERBOXED_SHAPES = (INPUT_SHAPE, (FRAME_HEIGHT, FRAME_WIDTH, 3))
 
 
 class PixelMap(NamedTuple):
-    """For each output pixel of the rows from `top` on: the (row, column) of the input pixel that it copies, and a gain.
+    """For each output pixel of the rows from `top` on: the shift to the input pixel that it copies, and a gain.
 
     The gain has `GAIN_BIT_COUNT` fractional bits, and 0 hides the pixel. The output's other rows are padding.
     """
 
-    positions: NDArray[np.uint16]
+    shifts: NDArray[np.uint8]
     gains: NDArray[np.uint8]
     top: int
     height: int
 
 
-def build_pixel_map(rows: NDArray[np.integer], columns: NDArray[np.integer], gains: NDArray[np.floating]) -> PixelMap:
-    """Each argument has one value per output pixel."""
-    visible_rows = np.flatnonzero(gains.any(1))
-    span = slice(visible_rows[0], visible_rows[-1] + 1) if len(visible_rows) else slice(0, 0)
-    positions = np.stack([rows[span], columns[span]], 2).astype(np.uint16, "C")
-    return PixelMap(positions, np.rint(gains[span] * 2**GAIN_BIT_COUNT).astype(np.uint8, "C"), span.start, len(gains))
+def build_pixel_map(gains: NDArray[np.float32], row_shifts: ArrayLike = 0, column_shifts: ArrayLike = 0) -> PixelMap:
+    """Each argument has one value per output pixel. A shift is in input pixels, from -MAX_SHIFT to MAX_SHIFT."""
+    visible_blocks = np.flatnonzero(gains.reshape(len(gains) // BLOCK_SIZE, -1).any(1))
+    top = BLOCK_SIZE * int(visible_blocks.min(initial=len(gains)))
+    bottom = BLOCK_SIZE * int(visible_blocks.max(initial=-1) + 1)
+    shifts = np.broadcast_to(np.add(row_shifts, SHIFT_BIAS) << 4 | np.add(column_shifts, SHIFT_BIAS), gains.shape)
+    gain_codes = np.rint(gains[top:bottom] * 2**GAIN_BIT_COUNT)
+    return PixelMap(shifts[top:bottom].astype(np.uint8, "C"), gain_codes.astype(np.uint8, "C"), top, len(gains))
 
 
 class _Axis:
@@ -113,12 +124,12 @@ class FittedImage(NamedTuple):
     color_space: ColorSpace
     grid: SampleGrid
 
-    def sample_pixels(self, pixel_map: PixelMap) -> Pixels:
-        """Return RGB as uint8[rows, columns, 3], which is a view of three contiguous planes."""
+    def sample_planes(self, pixel_map: PixelMap, output_step: int = 1, blocks: Pixels = _NO_BLOCKS) -> Pixels:
+        """Return uint8[3, rows, columns] of RGB. The parameters are those of `sampling_kernels.sample_planes`."""
         matrix = _get_matrix(self.color_space)
         arguments = (*self.planes, self.grid.row_indexes, self.grid.column_indexes, matrix, *pixel_map)
-        planes: Pixels = sample_planes(*arguments)
-        return planes.transpose(1, 2, 0)
+        planes: Pixels = sample_planes(*arguments, output_step, blocks)
+        return planes
 
     def compute_thumbnail(self, area: Area, block_size: int) -> NDArray[np.float32]:
         """Return the mean luma, or the mean green of RGB, of each square of `block_size` input pixels in `area`."""
@@ -161,7 +172,7 @@ def fit_image(image: CameraImage, letterbox: Letterbox, input_scale: int = INPUT
 def resize_image(image: CameraImage, letterbox: Letterbox, input_scale: int = INPUT_SCALE) -> Pixels:
     """Return the letterboxed RGB frame of `image`, without a warp or masks."""
     pixel_map = _get_identity_map(letterbox.picture_box, input_scale)
-    return fit_image(image, letterbox, input_scale).sample_pixels(pixel_map)
+    return fit_image(image, letterbox, input_scale).sample_planes(pixel_map).transpose(1, 2, 0)
 
 
 @functools.lru_cache(maxsize=8)
@@ -169,8 +180,7 @@ def _get_identity_map(picture_box: tuple[int, int, int, int], input_scale: int) 
     left, top, right, bottom = (value * input_scale for value in picture_box)
     gains = np.zeros((FRAME_HEIGHT * input_scale, FRAME_WIDTH * input_scale), np.float32)
     gains[top:bottom, left:right] = 1
-    rows, columns = np.indices(gains.shape, sparse=True)
-    return build_pixel_map(np.broadcast_to(rows, gains.shape), np.broadcast_to(columns, gains.shape), gains)
+    return build_pixel_map(gains)
 
 
 @functools.cache

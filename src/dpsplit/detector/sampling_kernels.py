@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numba import types
 from numba.extending import intrinsic
-from numpy import int32, uint8, uint16, uint32
+from numpy import int32, uint8, uint16, uint32, uint64
 
 from dpsplit.detector.compilation import Array, compile_inline, compile_kernel, describe_input
 from dpsplit.detector.frames import PADDING_VALUE
@@ -16,6 +16,10 @@ from dpsplit.detector.images import COEFFICIENT_BIT_COUNT
 
 # The fractional bits of a pixel's gain.
 GAIN_BIT_COUNT = 7
+# A pixel's shifts in rows and in columns, each plus this, are the upper and the lower four bits of a byte.
+SHIFT_BIAS = 8
+# The network reads squares of this many rows and columns as one position.
+BLOCK_SIZE = 4
 
 _PLANE = describe_input(types.uint8, 2, is_contiguous=False)
 _BLOCK_INDEXES = describe_input(types.int64, 2)
@@ -90,6 +94,32 @@ def _convert_row(samples: Array, coefficients: Array, gains: Array, output: Arra
         output[column] = value if gains[column] else uint8(PADDING_VALUE)
 
 
+@compile_inline
+def _list_offsets(indexes: Array, first_stride: int, other_stride: int) -> Array:
+    """Return the byte offsets of `indexes`, from index -SHIFT_BIAS on. The chroma's is in the upper half of each."""
+    offsets = np.zeros(len(indexes) + 2 * SHIFT_BIAS, np.int64)
+    for index in range(len(indexes)):
+        offsets[SHIFT_BIAS + index] = indexes[index, 0] * first_stride + (indexes[index, 1] * other_stride << 32)
+    return offsets
+
+
+@compile_inline
+def _copy_columns(source: Array, step: int, output: Array) -> None:
+    for column in range(len(output)):
+        output[column] = source[uint64(step * column)]
+
+
+@compile_inline
+def stack_rows(rows: Array, blocks: Array) -> None:
+    """Rearrange uint8[planes, 4, columns] to uint8[columns / 4, 16 x planes]."""
+    words = rows.view(uint32)
+    output = blocks.view(uint32)
+    for plane in range(len(words)):
+        for column in range(words.shape[2]):
+            for row in range(BLOCK_SIZE):
+                output[column, BLOCK_SIZE * plane + row] = words[plane, row, column]
+
+
 @compile_kernel(
     _PLANE,
     _PLANE,
@@ -97,10 +127,12 @@ def _convert_row(samples: Array, coefficients: Array, gains: Array, output: Arra
     describe_input(types.int64, 2),
     describe_input(types.int64, 2),
     describe_input(types.int32, 2),
-    describe_input(types.uint16, 3),
+    describe_input(types.uint8, 2),
     describe_input(types.uint8, 2),
     types.int64,
     types.int64,
+    types.int64,
+    types.uint8[:, :, ::1],
 )
 def sample_planes(
     first: Array,
@@ -109,40 +141,47 @@ def sample_planes(
     source_rows: Array,
     source_columns: Array,
     matrix: Array,
-    positions: Array,
+    shifts: Array,
     gains: Array,
     top: int,
     height: int,
+    output_step: int,
+    blocks: Array,
 ) -> Array:
-    """Resize, warp, convert to RGB, apply the gains and mask, in one pass. Return uint8[3, height, width].
+    """Resize, warp, convert to RGB, apply the gains, mask and stack, in one pass.
 
-    `positions` and `gains` cover the output's rows from `top` on, and the other rows are padding. A position is a row
-    and a column of the letterboxed frame. `source_rows` and `source_columns` map those to the first plane and to the
-    other two, which must have the same strides. A gain of 0 hides its pixel.
+    `source_rows` and `source_columns` map the letterboxed frame to the first plane and to the other two, which must
+    have the same strides. `shifts`, `gains`, `top` and `height` are a `PixelMap`. Return the planes at every
+    `output_step`-th row and column. Unless `blocks` is empty, also write all pixels there, except the padding's rows.
     """
     row_count, width = gains.shape
-    row_offsets = np.empty(source_rows.shape, int32)
-    column_offsets = np.empty(source_columns.shape, int32)
-    for indexes, offsets, axis in ((source_rows, row_offsets, 0), (source_columns, column_offsets, 1)):
-        for index in range(len(indexes)):
-            offsets[index, 0] = indexes[index, 0] * first.strides[axis]
-            offsets[index, 1] = indexes[index, 1] * second.strides[axis]
-    output = np.empty((3, height, width), uint8)
+    step = len(source_columns) // width
+    row_offsets = _list_offsets(source_rows, first.strides[0], second.strides[0])
+    column_offsets = _list_offsets(source_columns, first.strides[1], second.strides[1])
+    output = np.empty((3, height // output_step, width // output_step), uint8)
     samples = np.empty((3, width), uint8)
+    colors = np.empty((3, BLOCK_SIZE, width), uint8)
     for row in range(height):
-        if not top <= row < top + row_count:
+        if top <= row < top + row_count:
+            for column in range(width):
+                shift = shifts[row - top, column]
+                offset = row_offsets[uint64(step * row + (shift >> 4))]
+                offset += column_offsets[uint64(step * column + (shift & 15))]
+                other_offset = offset + 2**31 >> 32  # a negative lower half has borrowed from the upper one
+                samples[0, column] = _load_sample(first, int32(offset))
+                samples[1, column] = _load_sample(second, other_offset)
+                samples[2, column] = _load_sample(third, other_offset)
+            for plane in range(3):
+                _convert_row(samples, matrix[plane], gains[row - top], colors[plane, row % BLOCK_SIZE])
+            if len(blocks) and row % BLOCK_SIZE == BLOCK_SIZE - 1:
+                stack_rows(colors, blocks[row // BLOCK_SIZE])
+        else:
             for plane in range(3):
                 for column in range(width):
-                    output[plane, row, column] = PADDING_VALUE
-            continue
-        for column in range(width):
-            y = positions[row - top, column, 0]
-            x = positions[row - top, column, 1]
-            first_offset = row_offsets[y, 0] + column_offsets[x, 0]
-            other_offset = row_offsets[y, 1] + column_offsets[x, 1]
-            samples[0, column] = _load_sample(first, first_offset)
-            samples[1, column] = _load_sample(second, other_offset)
-            samples[2, column] = _load_sample(third, other_offset)
-        for plane in range(3):
-            _convert_row(samples, matrix[plane], gains[row - top], output[plane, row])
+                    colors[plane, row % BLOCK_SIZE, column] = PADDING_VALUE
+        for plane in range(3 if row % output_step == 0 else 0):
+            if output_step == 2:  # A constant step vectorizes.
+                _copy_columns(colors[plane, row % BLOCK_SIZE], 2, output[plane, row // 2])
+            else:
+                _copy_columns(colors[plane, row % BLOCK_SIZE], output_step, output[plane, row // output_step])
     return output
