@@ -13,8 +13,8 @@ from dpsplit.simulation.checker.device_history import load_device_history
 from dpsplit.simulation.checker.summary import Summary
 from dpsplit.simulation.fleet import Fleet
 from dpsplit.simulation.history import read_run_record
+from dpsplit.simulation.history_frames import compute_body_digest
 from dpsplit.simulation.recorded_events import ReleaseSampled, UploadRecorded
-from dpsplit.simulation.recorder_network import compute_body_digest
 from dpsplit.simulation.scenario import Scenario
 from tests.support.packet_capture import can_capture, capture_simulation, decrypt_connections, decrypt_datagrams
 

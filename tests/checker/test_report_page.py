@@ -19,7 +19,7 @@ async def test_first_screen_of_a_phone_has_the_verdict_and_explains_a_missed_goa
         device.deliver_result(device.capture_frame(4), reason=Reason.EDGE_UNREACHABLE)
     write_report(script.directory.parent)
     async with open_page((script.directory.parent / "report.html").as_uri(), viewport=PHONE_VIEWPORT) as page:
-        for text in ("The run passed", '"99% of frames are offloaded on time": 80.00%', "1 edge unreachable"):
+        for text in ("The run passed", '"99% are offloaded on time outside faults": 80.00%', "1 edge unreachable"):
             await expect(page.get_by_text(text)).to_be_in_viewport()
 
 

@@ -7,7 +7,7 @@ from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView
 from dpsplit.simulation.fleet import Fleet
 from dpsplit.simulation.frame_bank import CameraKind, build_frame_bank
-from dpsplit.simulation.precomputed import observe_clip, select_draw
+from dpsplit.simulation.precomputed import DRAW_COUNT, observe_clip
 from dpsplit.simulation.scenario import Scenario
 
 
@@ -20,14 +20,14 @@ def test_precomputed_devices_share_processes_and_a_fault_selects_its_fraction_of
     assert [len(plan.devices) for plan in fleet.processes if not all(d.is_precomputed for d in plan.devices)] == [
         1
     ] * 100
-    assert len(fleet.processes) - 100 in (78, 79)  # 3,900 devices in two districts, up to 50 per process
+    assert len(fleet.processes) - 100 <= 3900 / 100 + 3
     assert len({device.phase_s for process in fleet.processes for device in process.devices}) == 4000
-    targets = [device for process in fleet.select_processes(scenario.faults[0], 0) for device in process.devices]
+    targets = [device for process in fleet.get_targets(0) for device in process.devices]
     assert len(targets) == pytest.approx(600, rel=0.1)
     assert sum(not device.is_precomputed for device in targets) == pytest.approx(15, abs=4)
 
 
-@pytest.mark.parametrize(("round_interval_s", "process_count"), [(600, 6), (15, 20)])
+@pytest.mark.parametrize(("round_interval_s", "process_count"), [(600, 4), (15, 20)])
 def test_short_rounds_spread_precomputed_devices_over_more_processes(round_interval_s, process_count):
     table = {
         "cluster": {"round_interval_s": round_interval_s},
@@ -44,7 +44,7 @@ def test_precomputed_emissions_follow_those_of_a_full_device(tmp_path):
         detector.draw_objects(detector.observe_frame(scene.get_frame(index), timestamp_s=index / 15)).states[:, :2]
         for index in range(300)
     ][150:]
-    precomputed_draws = [select_draw(draws, scene, index / 15).states[:, :2] for index in range(150, 300)]
+    precomputed_draws = [draws[DRAW_COUNT * scene.locate_frame(index)].states[:, :2] for index in range(150, 300)]
 
     def measure_distance(frame_offset):
         pairs = zip(full_draws, precomputed_draws[frame_offset:], strict=False)

@@ -88,7 +88,7 @@ def test_file_saved_on_windows_reads_like_a_clean_one(tmp_path):
     assert load_scenario(tmp_path / "windows.toml") == expected
 
 
-@pytest.mark.parametrize("path", sorted(EXAMPLE_DIRECTORY.glob("*.toml")), ids=lambda path: path.name)
+@pytest.mark.parametrize("path", sorted(EXAMPLE_DIRECTORY.rglob("*.toml")), ids=lambda path: path.name)
 def test_example_gives_a_valid_cluster(path, tmp_path):
     scenario = load_scenario(path)
     assert len(parse_table(build_cluster_table(scenario, Placement()), tmp_path).edges) == scenario.cluster.edge_count
@@ -126,7 +126,7 @@ def test_random_schedules_repeat_and_cover_every_action_role_and_event():
 @pytest.mark.parametrize("core_count", [1, 2, 32, 256])
 def test_demo_keeps_enough_devices_for_a_round_during_the_dropout(core_count):
     scenario = build_demo_scenario(core_count=core_count, memory_bytes=8 * 2**30)
-    dropout_count = sum(len(plan.devices) for plan in Fleet(scenario).select_processes(scenario.faults[-1], 0))
+    dropout_count = sum(len(plan.devices) for plan in Fleet(scenario).get_targets(len(scenario.faults) - 1))
     assert scenario.fleet.device_count - dropout_count > 200
 
 

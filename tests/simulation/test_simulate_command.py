@@ -21,8 +21,7 @@ from dpsplit.launcher.roles import SERVER_ROLES
 from dpsplit.protocol.datagrams import Kind
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation.history import read_run_record
-from dpsplit.simulation.history_frames import RecordKind, read_records
-from dpsplit.simulation.recorder_network import compute_body_digest
+from dpsplit.simulation.history_frames import RecordKind, compute_body_digest, read_records
 from dpsplit.simulation.scenario import TRIGGER_EVENTS
 from tests.support.command import COMMAND, is_running
 from tests.support.open_bugs import OpenBugError, expect_open_bug

@@ -4,7 +4,6 @@ import time
 import numpy as np
 import pytest
 
-from dpsplit.device.device import RELEASE_WAIT_S
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.frame_bank import CameraKind, build_frame_bank
@@ -80,21 +79,6 @@ async def test_stalled_device_does_not_move_the_capture_schedule(tmp_path, shedd
     for frame in frames:
         assert frame.captured_at_s == pytest.approx(start_s + 0.1 + frame.index / 5, abs=1e-6)
         assert np.array_equal(frame.pixels, scene.get_frame(round(frame.timestamp_s * 15)))
-
-
-async def test_precomputed_frame_is_submitted_no_earlier_than_its_release_and_skipped_after_a_stall(shedder):
-    scene, recorder, indexes = build_frame_bank([CameraKind()], seed=0, frame_count=2)[0], ListRecorder(), []
-
-    def submit_frame(frame):
-        assert time.monotonic() >= frame.captured_at_s + RELEASE_WAIT_S - 1e-6
-        indexes.append(frame.index)
-        if len(indexes) == 1:
-            time.sleep(0.6)
-
-    camera = SimulatedCamera(scene, recorder, submit_frame, shedder, TimerWheel(0.02), 0.1, 5, is_precomputed=True)
-    await camera.capture_frames(time.monotonic() + 0.5, 2)
-    assert indexes and recorder.skipped_indexes
-    assert sorted(indexes + recorder.skipped_indexes) == list(range(10))
 
 
 async def test_only_captures_count_as_cpu_time_of_frames(tmp_path, monkeypatch):

@@ -5,15 +5,13 @@ signature and a run of text. `find_canary` decides on the few datagrams that hav
 """
 
 import asyncio
-from collections.abc import Callable
+from typing import Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.audit import canary
 from dpsplit.common.compilation import build_cached_compiler
-
-ScanMessage = Callable[[bytes], None]
 
 _STRIDES = canary.PIXEL_STRIDES
 _MATCH_LENGTH = canary.MATCH_LENGTH
@@ -72,23 +70,31 @@ def find_suspects(messages: list[bytes]) -> list[int]:
     return _find_suspects(np.frombuffer(b"".join(messages), np.uint8), sizes)
 
 
+class MessageOwner(Protocol):
+    def scan_message(self, message: bytes, link_name: str) -> None: ...
+
+
+def scan_at_once(message: bytes, owner: MessageOwner) -> None:
+    owner.scan_message(message, "a datagram")
+
+
 class BatchScanner:
     """A message is scanned before the event loop next waits, and so before a simulated delay lets it leave."""
 
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
         self._messages: list[bytes] = []
-        self._scan_functions: list[ScanMessage] = []
+        self._owners: list[MessageOwner] = []
 
-    def add_message(self, message: bytes, scan_message: ScanMessage) -> None:
-        """`scan_message` gets the message if it is suspect."""
+    def add_message(self, message: bytes, owner: MessageOwner) -> None:
+        """`owner` gets the message if it is suspect."""
         if not self._messages:
             self._loop.call_soon(self._scan_messages)
         self._messages.append(message)
-        self._scan_functions.append(scan_message)
+        self._owners.append(owner)
 
     def _scan_messages(self) -> None:
         for position in find_suspects(self._messages):
-            self._scan_functions[position](self._messages[position])
+            scan_at_once(self._messages[position], self._owners[position])
         self._messages.clear()
-        self._scan_functions.clear()
+        self._owners.clear()

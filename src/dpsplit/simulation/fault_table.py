@@ -23,6 +23,7 @@ class _Header(ctypes.Structure):
         ("overload_level", ctypes.c_double),  # the state of `LoadShedder`, which all cameras of the host share
         ("frame_cpu_s", ctypes.c_double),  # of all devices' captures; a concurrent addition may be lost
         ("can_skipping_help", ctypes.c_bool),  # the cores were recently saturated, to a large part by frames
+        ("may_devices_start", ctypes.c_bool),  # every device process of the host is prepared
     )
 
 

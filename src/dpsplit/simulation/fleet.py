@@ -1,18 +1,23 @@
 """The devices of a scenario and the processes that run them. Every host derives the same fleet from the seed."""
 
+import collections
 import itertools
 import math
 import random
+from collections.abc import Sequence
 from dataclasses import dataclass
 
+from dpsplit.configuration.rounds import RoundSettings
 from dpsplit.scenes.clips import Condition
-from dpsplit.simulation.scenario import Fault, Scenario
+from dpsplit.simulation.scenario import Scenario
 
-# A denser process has warmer caches. At these limits, its frames use under half of a core.
-_FRAMES_PER_PROCESS_S, _MAX_DEVICES_PER_PROCESS = 750, 100
-# A district has this many processes if a fault selects a fraction of them, and up to as many if rounds are short:
-# a process that builds more than one upload per `_MIN_UPLOAD_INTERVAL_S` delays its frames on a saturated host.
-_SPARSE_PROCESS_COUNT, _MIN_UPLOAD_INTERVAL_S = 10, 3
+# A denser process has fuller batches. At these limits, its frames use under half of a core.
+_MAX_PROCESS_FRAME_RATE = 1500
+_MAX_PROCESS_DEVICE_COUNT = 400
+# A district's precomputed devices form this many slices, of which a fault selects a fraction.
+_SLICE_COUNT = 10
+# A process that builds uploads more often than this delays its frames on a saturated host.
+_MIN_UPLOAD_INTERVAL_S = 1
 
 
 @dataclass(frozen=True, slots=True)
@@ -38,21 +43,28 @@ class DeviceProcessPlan:
     devices: tuple[DevicePlan, ...]
 
 
-def _group_precomputed_devices(plans: list[DevicePlan], scenario: Scenario, district: int) -> list[DeviceProcessPlan]:
-    """Assign the devices in turn by phase, so that each process's captures are spread evenly."""
-    has_fault = any(fault.district == district for fault in scenario.faults)
-    round_process_count = len(plans) * _MIN_UPLOAD_INTERVAL_S / scenario.cluster.round_interval_s
-    min_process_count = _SPARSE_PROCESS_COUNT if has_fault else min(round_process_count, _SPARSE_PROCESS_COUNT)
-    frame_process_count = sum(plan.fps for plan in plans) / _FRAMES_PER_PROCESS_S
-    process_count = math.ceil(max(min_process_count, frame_process_count, len(plans) / _MAX_DEVICES_PER_PROCESS))
+def _deal_devices(plans: Sequence[DevicePlan], count: int) -> list[DeviceProcessPlan]:
+    """Assign the devices in turn by phase, so that each group's captures are spread evenly."""
     plans = sorted(plans, key=lambda plan: plan.phase_s)
-    groups = (tuple(plans[index::process_count]) for index in range(process_count))
+    groups = (tuple(plans[index::count]) for index in range(count))
     return [DeviceProcessPlan(group[0].device_id, group) for group in groups if group]
+
+
+def _count_processes(plans: Sequence[DevicePlan], scenario: Scenario) -> int:
+    invited_fraction = min(1, RoundSettings().max_invited_count / scenario.fleet.device_count)
+    upload_rate = invited_fraction * len(plans) / scenario.cluster.round_interval_s
+    frame_rate = sum(plan.fps for plan in plans)
+    return math.ceil(
+        max(
+            min(upload_rate * _MIN_UPLOAD_INTERVAL_S, _SLICE_COUNT),
+            frame_rate / _MAX_PROCESS_FRAME_RATE,
+            len(plans) / _MAX_PROCESS_DEVICE_COUNT,
+        )
+    )
 
 
 class Fleet:
     def __init__(self, scenario: Scenario) -> None:
-        self._seed = scenario.seed
         settings, generator = scenario.fleet, random.Random(scenario.seed)
         device_count = settings.device_count
         bus_ranks, condition_ranks, activity_ranks, budget_ranks, phase_ranks, precomputation_ranks = (
@@ -82,25 +94,42 @@ class Fleet:
             )
             for index, district in enumerate(districts)
         ]
-        self.processes: list[DeviceProcessPlan] = []
+        # The groups of devices that a fault affects together, by district and by whether they are precomputed.
+        groups: dict[tuple[int, bool], list[DeviceProcessPlan]] = collections.defaultdict(list)
         for district, district_devices in itertools.groupby(self.devices, lambda device: device.district):
             plans = list(district_devices)
             full_plans = (plan for plan in plans if not plan.is_precomputed)
             while devices := tuple(itertools.islice(full_plans, settings.devices_per_process)):
-                self.processes.append(DeviceProcessPlan(devices[0].device_id, devices))
-            self.processes += _group_precomputed_devices(
-                [plan for plan in plans if plan.is_precomputed], scenario, district
-            )
+                groups[district, False].append(DeviceProcessPlan(devices[0].device_id, devices))
+            groups[district, True] = _deal_devices([plan for plan in plans if plan.is_precomputed], _SLICE_COUNT)
+        fault_indexes_by_group: dict[str, list[int]] = collections.defaultdict(list)
+        for fault_index, fault in enumerate(scenario.faults):
+            if fault.district is None or fault.fraction is None:
+                continue
+            fault_generator = random.Random(f"{scenario.seed}/{fault_index}")
+            for candidates in (groups[fault.district, False], groups[fault.district, True]):
+                count = max(bool(candidates), round(fault.fraction * len(candidates)))
+                for group in fault_generator.sample(candidates, count):
+                    fault_indexes_by_group[group.name].append(fault_index)
+        self.processes: list[DeviceProcessPlan] = []
+        self._targets: dict[int, list[DeviceProcessPlan]] = collections.defaultdict(list)
         # Hosts get processes in turn, so this order gives each the same share of both kinds.
-        self.processes.sort(key=lambda process: process.devices[0].is_precomputed)
+        for (_, is_precomputed), district_groups in sorted(groups.items(), key=lambda item: item[0][1]):
+            # Slices with the same faults share processes, unless they return at different times.
+            merged_plans: dict[tuple[str, tuple[int, ...]], list[DevicePlan]] = collections.defaultdict(list)
+            for group in district_groups:
+                fault_indexes = tuple(fault_indexes_by_group[group.name])
+                is_separate = not is_precomputed or any(scenario.faults[index].ramp_s for index in fault_indexes)
+                merged_plans[group.name if is_separate else "", fault_indexes] += group.devices
+            for (name, fault_indexes), plans in merged_plans.items():
+                if is_precomputed:
+                    processes = _deal_devices(plans, _count_processes(plans, scenario))
+                else:
+                    processes = [DeviceProcessPlan(name, tuple(plans))]
+                self.processes += processes
+                for fault_index in fault_indexes:
+                    self._targets[fault_index] += processes
 
-    def select_processes(self, fault: Fault, fault_index: int) -> list[DeviceProcessPlan]:
-        """Return the targets of a device fault. A fault affects all the devices of a process, or none."""
-        assert fault.fraction is not None
-        generator, targets = random.Random(f"{self._seed}/{fault_index}"), []
-        for kind in ((fault.district, False), (fault.district, True)):
-            processes = [
-                plan for plan in self.processes if (plan.devices[0].district, plan.devices[0].is_precomputed) == kind
-            ]
-            targets += generator.sample(processes, max(bool(processes), round(fault.fraction * len(processes))))
-        return targets
+    def get_targets(self, fault_index: int) -> list[DeviceProcessPlan]:
+        """Return the processes of a device fault. A fault affects all the devices of a process, or none."""
+        return self._targets[fault_index]

@@ -8,9 +8,11 @@ import enum
 import mmap
 import os
 import struct
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from dpsplit.simulation.full_disk import write_history
@@ -19,7 +21,7 @@ Records = NDArray[np.void]
 
 
 class RecordKind(enum.IntEnum):
-    CAPTURE = 1  # value: the scheduled capture time; spend: the source timestamp in microseconds
+    CAPTURE = 1  # value: the scheduled capture time
     SKIP = 2  # size: the number of frames from frame_index
     RELEASE = 3  # created by the mechanism, before any transmission; value: the incarnation
     REQUEST = 4  # a datagram to the edge; status: its datagram kind; value: remaining_ms
@@ -27,64 +29,63 @@ class RecordKind(enum.IntEnum):
     RESULT = 6  # status: 1 if offloaded; reason: an index into the run's reason names; value: latency_ms
 
 
-RECORD_DTYPE = np.dtype(
-    [
-        ("time_s", "<f8"),
-        ("value", "<f8"),
-        ("frame_index", "<i8"),
-        ("sequence", "<u8"),
-        ("body_digest", "<u8"),
-        ("model_prefix", "<u8"),
-        ("cost", "<u8"),
-        ("spend", "<u8"),
-        ("version", "<u4"),
-        ("channel", "<u4"),
-        ("size", "<u4"),
-        ("status", "u1"),
-        ("reason", "<u2"),
-        ("kind", "u1"),
-    ]
-)
-_RECORD_STRUCT = struct.Struct("<ddqQ8s8sQQIIIBHB")  # it keeps the first 8 bytes of each digest
-_WINDOW_BYTES = _RECORD_STRUCT.size * max(1024, mmap.ALLOCATIONGRANULARITY // 16)
+# A record fills one cache line.
+_FIELD_CODES = {
+    "time_s": "d",
+    "value": "d",
+    "body_digest": "Q",
+    "model_prefix": "Q",
+    "spend": "Q",
+    "frame_index": "i",
+    "sequence": "I",
+    "cost": "I",
+    "size": "I",
+    "version": "H",
+    "channel": "H",
+    "reason": "H",
+    "status": "B",
+    "kind": "B",
+}
+RECORD_DTYPE = np.dtype([(name, f"<{code}") for name, code in _FIELD_CODES.items()])
+_RECORD_BYTES = RECORD_DTYPE.itemsize
+_WINDOW_BYTES = max(2**17, mmap.ALLOCATIONGRANULARITY)
+
+# It compares bodies that no adversary has chosen, so it need not be cryptographic. SHA-256 takes five times as long.
+compute_body_digest = xxhash.xxh3_64_intdigest
+
+
+def build_packer(field_names: str) -> Callable[..., None]:
+    """Return a function of a window, an offset and these fields, in the record's order. The other fields are 0."""
+    names = field_names.split()
+    if names != [name for name in _FIELD_CODES if name in names]:
+        raise ValueError(f"field_names must be in the order of {list(_FIELD_CODES)}, got {names}")
+    codes = (code if name in names else f"{struct.calcsize(code)}x" for name, code in _FIELD_CODES.items())
+    return struct.Struct("<" + "".join(codes)).pack_into
 
 
 class FrameWriter:
-    """Appends records. One window of the file is mapped at a time, which bounds the writer's memory."""
+    """One window of the file is mapped at a time, which bounds the writer's memory.
+
+    To append a record, call `allocate_record`, and only then pass `window` and that offset to a packer.
+    """
+
+    __slots__ = ("_offset", "_path", "_window_start", "window")
 
     def __init__(self, path: Path) -> None:
         path.touch(exist_ok=False)
         self._path = path
         self._window_start = 0
-        self._window = self._map_window()
         self._offset = 0
+        self.window = self._map_window()
 
-    def append_record(
-        self,
-        kind: int,
-        time_s: float,
-        *,
-        value: float = 0,
-        frame_index: int = -1,
-        sequence: int = 0,
-        body_digest: bytes = b"",
-        model_digest: bytes = b"",
-        cost: int = 0,
-        spend: int = 0,
-        version: int = 0,
-        channel: int = 0,
-        size: int = 0,
-        status: int = 0,
-        reason: int = 0,
-    ) -> None:
-        if self._offset == _WINDOW_BYTES:
+    def allocate_record(self) -> int:
+        offset = self._offset
+        if offset == _WINDOW_BYTES:
             self._window_start += _WINDOW_BYTES
-            self._window, self._offset = self._map_window(), 0
-        _RECORD_STRUCT.pack_into(
-            self._window, self._offset, time_s, value, frame_index, sequence, body_digest, model_digest, cost, spend,
-            version, channel, size, status, reason, kind,
-        )  # fmt: skip
-        self._offset += _RECORD_STRUCT.size
+            self.window = self._map_window()
+            offset = 0
+        self._offset = offset + _RECORD_BYTES
+        return offset
 
     def _map_window(self) -> mmap.mmap:
         with self._path.open("r+b", buffering=0) as file:

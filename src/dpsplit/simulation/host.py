@@ -35,7 +35,7 @@ from dpsplit.simulation.injector import Injector
 from dpsplit.simulation.layout import Layout, assign_rows
 from dpsplit.simulation.placement import Placement
 from dpsplit.simulation.process_control import ProcessController
-from dpsplit.simulation.program import FAULT_TRIGGERED, START_POLL_INTERVAL_S, SimulationProgram
+from dpsplit.simulation.program import DEVICES_PREPARED, FAULT_TRIGGERED, START_POLL_INTERVAL_S, SimulationProgram
 from dpsplit.simulation.rendezvous import HOST_TIMEOUT_S, HostGroup
 from dpsplit.simulation.scenario import Scenario
 from dpsplit.simulation.trainer_pool import list_trainer_names
@@ -50,7 +50,7 @@ _LEADER_POLL_INTERVAL_S = 0.2
 # In a deployment, these servers take no core from a frame. Here they yield to the frames, unless those alone could
 # fill the host and starve them (journal/other-districts-rate.md).
 _NICENESS_BY_ROLE = dict.fromkeys(SERVER_ROLES, 5) | {Role.EDGE: 0, Role.DEVICE: 0}
-_MAX_FRAMES_PER_CORE_S, _PRECOMPUTED_FRAME_WEIGHT = 50, 0.2
+_MAX_FRAMES_PER_CORE_S, _PRECOMPUTED_FRAME_WEIGHT = 50, 0.02
 
 
 class Host:
@@ -95,6 +95,7 @@ class Host:
         self._device_kinds = {
             plan.name: PRECOMPUTED_DEVICE if plan.devices[0].is_precomputed else FULL_DEVICE for plan in plans
         }
+        self._unprepared_names = set(self._device_kinds)
         self._cpu_meter = CpuMeter(self._launcher, self._get_process_kind)
         frame_rate = sum(each.fps * (_PRECOMPUTED_FRAME_WEIGHT if each.is_precomputed else 1) for each in self._devices)
         if 0 < frame_rate <= _MAX_FRAMES_PER_CORE_S * count_cores():
@@ -158,6 +159,7 @@ class Host:
 
     async def _resume_processes(self) -> None:
         self._display.print_message("rejoining the run")
+        self._unprepared_names.clear()
         self._table.header.start_monotonic_s = self._state.resume_clock(await self._fetch_start_monotonic_s())
         self._is_supervising = True
         await asyncio.gather(*(controller.apply_state() for controller in self._controllers.values()))
@@ -238,6 +240,9 @@ class Host:
         controller = self._controllers[process.role, process.name]
         if kind == FAULT_TRIGGERED:
             self._injector.observe_trigger((process.role, process.name), values["fault_index"])
+        elif kind == DEVICES_PREPARED:
+            self._unprepared_names.discard(process.name)
+            self._table.header.may_devices_start = not self._unprepared_names
         elif kind == fork_server.REAPED:
             self._cpu_meter.add_reaped_time(process, values["cpu_s"])
         elif kind == fork_server.EXITED and self._is_supervising and not controller.is_exit_expected:

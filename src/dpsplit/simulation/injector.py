@@ -91,7 +91,7 @@ class Injector:
     def _list_candidates(self, fault_index: int, fault: Fault) -> list[ProcessKey]:
         role = fault.role
         if role is Role.DEVICE:
-            return [(role, process.name) for process in self.fleet.select_processes(fault, fault_index)]
+            return [(role, process.name) for process in self.fleet.get_targets(fault_index)]
         keys: list[ProcessKey] = [(role, endpoint.name) for endpoint in self.configuration.get_endpoints(role)]
         return [keys[fault.index]] if isinstance(fault.index, int) else keys
 

@@ -16,7 +16,7 @@ from dpsplit.protocol.identity import Role
 from dpsplit.simulation.scenario import SIMULATED_ROLES, Action, Scenario
 
 _MAX_WORKER_COUNT = 64
-_FRAMES_PER_WORKER_S = 4000
+_FRAMES_PER_WORKER_S = 25_000
 
 
 def _parse_range(text: str, option: str, limit: int) -> range:

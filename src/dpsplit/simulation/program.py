@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import functools
+import gc
 import math
 import os
 import random
 import signal
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine, Sequence
 from pathlib import Path
+from typing import Any, NamedTuple
 
 from dpsplit.common.events import Event, Ready
 from dpsplit.common.parallel import map_in_processes
@@ -22,13 +24,16 @@ from dpsplit.detector.model import load_initial_model
 from dpsplit.detector.view import CameraView
 from dpsplit.device.budget import STEADY_AGE_S
 from dpsplit.device.device import Device
+from dpsplit.device.driver import Driver
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
+from dpsplit.device.training_data import UpdateSource
 from dpsplit.launcher import roles
 from dpsplit.launcher.initialization import OPERATOR_NAME
 from dpsplit.privacy.emission import EmittedObjects
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation import device_memory
 from dpsplit.simulation.approver import run_approver
+from dpsplit.simulation.batch_scanner import BatchScanner, find_suspects
 from dpsplit.simulation.fault_table import NO_TRIGGER, FaultTable
 from dpsplit.simulation.fleet import DevicePlan, Fleet
 from dpsplit.simulation.frame_bank import CameraKind, build_frame_bank
@@ -36,20 +41,24 @@ from dpsplit.simulation.history import INELIGIBLE_REASONS
 from dpsplit.simulation.layout import Layout, assign_rows
 from dpsplit.simulation.network import DrawRoundTrip, SimulatedNetwork, build_traced_link, build_uniform_link
 from dpsplit.simulation.peer_relay import relay_peer_traffic
-from dpsplit.simulation.precomputed import PrecomputedDevice, observe_clip
+from dpsplit.simulation.precomputed import observe_clip
+from dpsplit.simulation.precomputed_devices import PrecomputedDevice, SlotSchedule
 from dpsplit.simulation.recorder import Recorder
 from dpsplit.simulation.scenario import Action, Scenario
+from dpsplit.simulation.shared_socket import SharedSocket, compile_kernels
 from dpsplit.simulation.simulated_camera import LoadShedder, SimulatedCamera, get_scene_index
 from dpsplit.simulation.timer_wheel import MIN_RESOLUTION_S, TimerWheel
 from dpsplit.simulation.trace import load_saved_trace
 from dpsplit.simulation.trainer_pool import TRAINER_NAME_PREFIX, TrainerPool
+from dpsplit.transport.network import Network
 from dpsplit.transport.runtime import Runtime
 
 FAULT_TRIGGERED = "fault_triggered"
+DEVICES_PREPARED = "devices_prepared"
 START_POLL_INTERVAL_S = 0.5
 # A clip takes 22 MB. Its count does not depend on the machine, so that the seed alone fixes the scenes.
 _DEVICES_PER_CLIP, _MAX_CLIP_COUNT = 16, 64
-_PRECOMPUTED_RESOLUTION_S = 0.005  # of the timers; twice that saves 6% of the CPU time, and adds late results
+_PRECOMPUTED_RESOLUTION_S = 0.002  # of the timers, and so the interval of the batches
 # At a low frame rate, wake-ups cost more than frames, so all processes share a coarse grid if no link has a delay.
 _SPARSE_RESOLUTION_S, _MAX_SPARSE_FRAME_RATE = 0.02, 500
 _APPROVER_NICENESS = 12  # in a deployment it has a machine of its own, and delays no frame
@@ -63,6 +72,17 @@ _FORWARDED_EVENTS = {
 }
 
 
+# Captures frames from the monotonic time 0, for the run's duration.
+_RunSource = Callable[[float, float], Coroutine[Any, Any, None]]
+
+
+class _RunningDevice(NamedTuple):
+    runtime: Runtime
+    recorder: Recorder
+    driver: Driver
+    run: Callable[[], Coroutine[Any, Any, None]]
+
+
 class SimulationProgram:
     """The launcher's program. Whatever the constructor loads or computes, all processes share."""
 
@@ -73,6 +93,7 @@ class SimulationProgram:
         fleet = Fleet(self._scenario)
         self._devices_by_process = {process.name: process.devices for process in fleet.processes}
         self._plans = fleet.devices
+        self._devices_by_id = {plan.device_id: plan for plan in fleet.devices}
         self._table = FaultTable(self._layout.table_path)
         self._trace = load_saved_trace(self._layout.history_directory)
         self._uniform_link = build_uniform_link(self._scenario.network)
@@ -93,8 +114,11 @@ class SimulationProgram:
             self._clip_draws = self._observe_clips()
             device_memory.warm_update_noise(self._configuration, len(cameras))
             device_memory.warm_procedure_calls(self._configuration)
-            model_directory = self._layout.deployment_directory / "trainer-models"
-            self._trainer_pool = TrainerPool(self._read_frame, model_directory)
+            if self._clip_draws:
+                compile_kernels()
+                find_suspects([b"", b""])
+            self._model_directory = self._layout.deployment_directory / "shared-models"
+            self._trainer_pool = TrainerPool(self._read_frame, self._model_directory)
 
     async def run_process(self, role: Role, name: str, notify: Callable[..., None]) -> None:
         if name.startswith(TRAINER_NAME_PREFIX):
@@ -109,24 +133,20 @@ class SimulationProgram:
             return
         row = self._rows[role, name]
         if role is not Role.DEVICE:
-            runtime, recorder = self._build_runtime(role, name, row, notify)
-            await self._run_server(runtime)
+            recorder = Recorder(self._layout.history_directory, role, name)
+            network = recorder.wrap_network(SimulatedNetwork(self._table, row, self._server_rows, None))
+            await self._run_server(self._build_runtime(role, name, row, network, recorder, notify))
             recorder.close()
             return
         device_memory.limit_threads()
         plans = self._devices_by_process[name]
-        if plans[0].is_precomputed and self._has_sparse_frames:
-            self._timers = TimerWheel(_SPARSE_RESOLUTION_S, offset_s=0)
-        else:  # a random offset keeps the processes of a busy host from waking together
-            resolution_s = _PRECOMPUTED_RESOLUTION_S if plans[0].is_precomputed else MIN_RESOLUTION_S
-            self._timers = TimerWheel(resolution_s, offset_s=random.uniform(0, resolution_s))
-        online_barrier = asyncio.Barrier(len(plans))
-        await run_concurrently(*(self._run_device(plan, row, online_barrier, notify) for plan in plans))
+        run_devices = self._run_precomputed_devices if plans[0].is_precomputed else self._run_full_devices
+        await run_devices(plans, row, notify)
 
-    def _observe_clips(self) -> dict[int, list[list[EmittedObjects]]]:
+    def _observe_clips(self) -> dict[int, list[EmittedObjects]]:
         """Return the pixel work of each clip that a precomputed device uses, by clip index."""
 
-        def observe_device_clip(index: int) -> list[list[EmittedObjects]]:
+        def observe_device_clip(index: int) -> list[EmittedObjects]:
             view = CameraView(fps=self._scenario.fleet.fps, warp_secret=os.urandom(32))
             return observe_clip(CameraDetector(self._graphs, model, view), self._scenes[index])
 
@@ -141,11 +161,11 @@ class SimulationProgram:
         return self._scenes[device_index].get_frame(get_scene_index(plan.phase_s + frame_index / plan.fps))
 
     def _build_runtime(
-        self, role: Role, name: str, row: int, notify: Callable[..., None], plan: DevicePlan | None = None
-    ) -> tuple[Runtime, Recorder]:
-        is_precomputed = plan is not None and plan.is_precomputed
-        recorder = Recorder(self._layout.history_directory, role, name, is_precomputed=is_precomputed)
-        trigger_indexes, is_device = self._table.trigger_indexes, role is Role.DEVICE
+        self, role: Role, name: str, row: int, network: Network, recorder: Recorder, notify: Callable[..., None]
+    ) -> Runtime:
+        trigger_indexes = self._table.trigger_indexes
+        is_device = role is Role.DEVICE
+        is_precomputed = is_device and self._devices_by_id[name].is_precomputed
 
         def on_event(event: Event) -> None:
             recorder.record_event(event)
@@ -160,11 +180,16 @@ class SimulationProgram:
                     notify(FAULT_TRIGGERED, fault_index=fault_index)
                     os.killpg(0, signal.SIGSTOP if fault.action is Action.PAUSE else signal.SIGKILL)
 
-        link = None if plan is None else self._build_link(plan)
-        call_at = self._timers.call_at if is_precomputed else None
-        network = recorder.wrap_network(SimulatedNetwork(self._table, row, self._server_rows, link, call_at))
+        needs_events = not is_precomputed or any(fault.on_event for fault in self._scenario.faults)
         get_wall_time_s = functools.partial(self._table.get_wall_time_s, row, self._scenario.duration_s)
-        return Runtime(self._configuration, role, name, network, get_wall_time_s, on_event=on_event), recorder
+        return Runtime(
+            self._configuration,
+            role,
+            name,
+            network,
+            get_wall_time_s,
+            on_event if needs_events else recorder.record_event,
+        )
 
     def _build_link(self, plan: DevicePlan) -> DrawRoundTrip:
         if self._trace is None or plan.trace_position is None:
@@ -178,61 +203,120 @@ class SimulationProgram:
         with contextlib.suppress(asyncio.CancelledError):
             await run_concurrently(*coroutines)
 
-    async def _run_device(
-        self, plan: DevicePlan, row: int, online_barrier: asyncio.Barrier, notify: Callable[..., None]
-    ) -> None:
-        runtime, recorder = self._build_runtime(Role.DEVICE, plan.device_id, row, notify, plan)
-        scene, fps = self._scenes[plan.index], plan.fps
+    async def _run_full_devices(self, plans: Sequence[DevicePlan], row: int, notify: Callable[..., None]) -> None:
+        timers = TimerWheel(MIN_RESOLUTION_S, offset_s=random.uniform(0, MIN_RESOLUTION_S))
+        count_result = self._build_result_counter(row)
 
+        def create_device(plan: DevicePlan) -> tuple[_RunningDevice, SimulatedCamera]:
+            recorder = Recorder(self._layout.history_directory, Role.DEVICE, plan.device_id)
+            network = recorder.wrap_network(
+                SimulatedNetwork(self._table, row, self._server_rows, self._build_link(plan))
+            )
+            runtime = self._build_runtime(Role.DEVICE, plan.device_id, row, network, recorder, notify)
+
+            def record_result(result: DetectionResult) -> None:
+                recorder.record_result(result)
+                count_result(result.reason)
+
+            def submit_frame(frame: Frame) -> None:
+                device.submit_frame(frame if self._scenario.fleet.has_labels else frame._replace(labels=None))
+
+            compute_in_pool = functools.partial(self._trainer_pool.compute_update, plan.index, None)
+            device = Device(
+                runtime,
+                camera=Camera(
+                    view=CameraView(fps=plan.fps, warp_secret=runtime.credentials.compute_keyed_digest(b"warp"))
+                ),
+                on_result=record_result,
+                home_edge=self._configuration.edges[plan.district].name,
+                graphs=self._graphs,
+                run_update=None if self._scenario.fleet.forks_for_training else compute_in_pool,
+            )
+            recorder.get_candidates = device.results.get_candidates
+            scene = self._scenes[plan.index]
+            camera = SimulatedCamera(scene, recorder, submit_frame, self._shedder, timers, plan.phase_s, plan.fps)
+            return _RunningDevice(runtime, recorder, device.driver, device.run), camera
+
+        devices, cameras = zip(*map(create_device, plans), strict=True)
+        await self._run_devices(devices, [camera.capture_frames for camera in cameras], notify)
+
+    async def _run_precomputed_devices(
+        self, plans: Sequence[DevicePlan], row: int, notify: Callable[..., None]
+    ) -> None:
+        if self._has_sparse_frames:
+            timers = TimerWheel(_SPARSE_RESOLUTION_S, offset_s=0)
+        else:  # a random offset keeps the processes of a busy host from waking together
+            timers = TimerWheel(_PRECOMPUTED_RESOLUTION_S, offset_s=random.uniform(0, _PRECOMPUTED_RESOLUTION_S))
+        shared_socket = SharedSocket()
+        batch_scanner = BatchScanner()
+        count_result = self._build_result_counter(row)
+        camera = Camera(view=CameraView(fps=plans[0].fps, warp_secret=b"unused"))
+        update_source = UpdateSource(self._graphs, None, camera.view.letterbox)
+        devices = []
+        for plan in plans:
+            recorder = Recorder(self._layout.history_directory, Role.DEVICE, plan.device_id, is_precomputed=True)
+            network = SimulatedNetwork(
+                self._table, row, self._server_rows, self._build_link(plan), timers.call_at, shared_socket.open_channel
+            )
+            recording_network = recorder.wrap_network(network, batch_scanner)
+            scene = self._scenes[plan.index]
+            device = PrecomputedDevice(
+                plan,
+                self._build_runtime(Role.DEVICE, plan.device_id, row, recording_network, recorder, notify),
+                recorder,
+                camera=camera,
+                home_edge=self._configuration.edges[plan.district].name,
+                scene=scene,
+                draws=self._clip_draws[scene.clip_index],
+                has_labels=self._scenario.fleet.has_labels,
+                update_source=update_source,
+                run_update=functools.partial(self._trainer_pool.compute_update, plan.index, scene.clip_index),
+                model_directory=self._model_directory,
+                call_at=timers.call_at,
+                count_result=count_result,
+            )
+            devices.append(device)
+        schedule = SlotSchedule(devices, timers.call_at, max_delay_s=self._shedder.max_delay_s)
+        running_devices = [_RunningDevice(each.runtime, each.recorder, each.driver, each.run) for each in devices]
+        await self._run_devices(running_devices, [schedule.run_slots], notify)
+
+    def _build_result_counter(self, row: int) -> Callable[[Reason | None], None]:
         counts = {None: self._table.offloaded_counts} | {
             reason: self._table.ineligible_counts if reason in INELIGIBLE_REASONS else self._table.local_counts
             for reason in Reason
         }
 
-        def record_result(result: DetectionResult) -> None:
-            recorder.record_result(result)
-            counts[result.reason][row] += 1
+        def count_result(reason: Reason | None) -> None:
+            counts[reason][row] += 1
 
-        clip_index = scene.clip_index if plan.is_precomputed else None
-        compute_in_pool = functools.partial(self._trainer_pool.compute_update, plan.index, clip_index)
-        create_device = (
-            Device if clip_index is None else functools.partial(PrecomputedDevice, self._clip_draws[clip_index], scene)
-        )
-        device = create_device(
-            runtime,
-            camera=Camera(
-                view=CameraView(fps=fps, warp_secret=runtime.credentials.compute_keyed_digest(b"warp")),
-            ),
-            on_result=record_result,
-            home_edge=self._configuration.edges[plan.district].name,
-            graphs=self._graphs,
-            run_update=None if self._scenario.fleet.forks_for_training and not plan.is_precomputed else compute_in_pool,
-            call_at=self._timers.call_at if plan.is_precomputed else None,
-        )
+        return count_result
 
-        device.driver.machine.suspend_video_timeout()  # The round of time 0 would omit devices without video.
-        if self._scenario.fleet.has_steady_grants:
-            device.driver.machine.budget.initial_age_s = STEADY_AGE_S
-        recorder.get_candidates = device.results.get_candidates
-
-        def submit_unlabelled_frame(frame: Frame) -> None:
-            device.submit_frame(frame._replace(labels=None))
+    async def _run_devices(
+        self, devices: Sequence[_RunningDevice], sources: Sequence[_RunSource], notify: Callable[..., None]
+    ) -> None:
+        """All devices of a host start together, once each has done the work that needs no server."""
+        header = self._table.header
+        for device in devices:
+            device.driver.machine.suspend_video_timeout()  # The round of time 0 would omit devices without video.
+            if self._scenario.fleet.has_steady_grants:
+                device.driver.machine.budget.initial_age_s = STEADY_AGE_S
 
         async def report_online_state() -> None:
-            await device.wait_until_online()
-            if await online_barrier.wait() == 0:
-                notify(Ready.name)
+            for device in devices:
+                await device.driver.wait_until_online()
+            notify(Ready.name)
 
         async def capture_frames() -> None:
-            while math.isinf(self._table.header.start_monotonic_s):  # noqa: ASYNC110 (another process writes the table)
+            while math.isinf(header.start_monotonic_s):  # noqa: ASYNC110 (another process writes the table)
                 await asyncio.sleep(START_POLL_INTERVAL_S)
-            submit_frame = device.submit_frame if self._scenario.fleet.has_labels else submit_unlabelled_frame
-            camera = SimulatedCamera(
-                scene, recorder, submit_frame, self._shedder, self._timers, plan.phase_s, fps, plan.is_precomputed
-            )
-            await camera.capture_frames(self._table.header.start_monotonic_s, self._scenario.duration_s)
+            gc.freeze()  # A full collection of hundreds of devices would take longer than a frame's deadline.
+            await run_concurrently(*(source(header.start_monotonic_s, self._scenario.duration_s) for source in sources))
 
         with contextlib.suppress(asyncio.CancelledError):
-            await run_concurrently(device.run(), report_online_state(), capture_frames())
-        recorder.close()
-        await runtime.client.close()
+            notify(DEVICES_PREPARED)
+            while not header.may_devices_start:  # noqa: ASYNC110
+                await asyncio.sleep(START_POLL_INTERVAL_S)
+            await run_concurrently(*(device.run() for device in devices), report_online_state(), capture_frames())
+        for device in devices:
+            device.recorder.close()
+        await asyncio.gather(*(device.runtime.client.close() for device in devices))

@@ -11,13 +11,15 @@ import numpy as np
 from dpsplit.common.events import Event
 from dpsplit.detector.frames import Boxes
 from dpsplit.device.events import CostChosen, ReleaseCreated, ScoresObserved, StatusObserved, UploadCreated
-from dpsplit.device.frames import DetectionResult, Frame
+from dpsplit.device.frames import DetectionResult, Frame, Reason
 from dpsplit.privacy.layout import STATUS_INTERVAL
+from dpsplit.protocol.datagrams import get_digest_prefix
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation import recorded_events
+from dpsplit.simulation.batch_scanner import BatchScanner
 from dpsplit.simulation.history import list_process_runs, read_udp_drop_count
 from dpsplit.simulation.history_events import EventWriter
-from dpsplit.simulation.history_frames import FrameWriter, RecordKind
+from dpsplit.simulation.history_frames import FrameWriter, RecordKind, build_packer, compute_body_digest
 from dpsplit.simulation.masked_values import compute_checksum, get_high_bytes
 from dpsplit.simulation.recorder_network import RecordingNetwork
 from dpsplit.transport.network import Network
@@ -29,10 +31,21 @@ DETAILED_DEVICE_COUNT = 16
 _DETAILED_RELEASE_COUNTS = (2, 4, 8, 64, 128, 192, 256, 512)
 MAX_CONTROLLER_EVENT_COUNT = 4096
 _MAX_PENDING_LABEL_COUNT = 64
+_CONTROLLER_EVENT_TYPES = frozenset((CostChosen, ScoresObserved, StatusObserved))
+
+_CAPTURE = RecordKind.CAPTURE.value
+_RELEASE = RecordKind.RELEASE.value
+_RESULT = RecordKind.RESULT.value
+_pack_capture = build_packer("time_s value frame_index kind")
+_pack_skip = build_packer("time_s frame_index size kind")
+_pack_release = build_packer("time_s value body_digest model_prefix spend frame_index sequence cost size version kind")
+_pack_result = build_packer("time_s value body_digest model_prefix frame_index sequence version reason status kind")
 
 
 class Recorder:
     """Writes one run of one role instance. Create it after fork. Nothing that it has recorded is lost to SIGKILL."""
+
+    _frame_writer: FrameWriter  # only a device has one
 
     def __init__(self, history_directory: Path, role: Role, name: str, *, is_precomputed: bool = False) -> None:
         """A precomputed device runs no model, so it records no details and no samples of accuracy."""
@@ -49,27 +62,31 @@ class Recorder:
         path = role_directory / name / f"{len(list_process_runs(role_directory / name)):06}.events"
         self._scanned_directory = history_directory / "scanned"
         self._event_writer = EventWriter(path)
-        self._frame_writer = FrameWriter(path.with_suffix(".frames")) if role == Role.DEVICE else None
-        if self._frame_writer is not None:  # Only a device records frames.
-            self._append_record = self._frame_writer.append_record
-        self._reason_indexes: dict[str, int] = {}
+        self._is_device = role is Role.DEVICE
+        if self._is_device:
+            self._frame_writer = FrameWriter(path.with_suffix(".frames"))
+        self._reason_indexes: dict[Reason | None, int] = {}
         self._labels_by_frame_index: dict[int, tuple[Boxes | None, Boxes | None, bool]] = {}
         self._release_count = self._controller_event_count = 0
         self._model_digest = b""
+        self._model_prefix = 0
         self._latest_frame: Frame | None = None
         self.get_candidates: Callable[[int], Boxes | None] = lambda frame_index: None
         self._network: RecordingNetwork | None = None
         self._append_event(recorded_events.RunStarted(read_udp_drop_count() if role == Role.EDGE else None))
 
-    def wrap_network(self, network: Network) -> Network:
+    def wrap_network(self, network: Network, batch_scanner: BatchScanner | None = None) -> Network:
         """Return the network to give to the role. Injected delays and losses belong in `network`."""
-        self._network = RecordingNetwork(network, self._append_event, self._frame_writer, self._scanned_directory)
+        frame_writer = self._frame_writer if self._is_device else None
+        self._network = RecordingNetwork(
+            network, self._append_event, frame_writer, self._scanned_directory, batch_scanner
+        )
         return self._network
 
     def record_event(self, event: Event) -> None:
         if type(event) is ReleaseCreated:
             self._record_release(event)
-        elif isinstance(event, (CostChosen, ScoresObserved, StatusObserved)):
+        elif type(event) in _CONTROLLER_EVENT_TYPES:
             if self._is_detailed and self._controller_event_count < MAX_CONTROLLER_EVENT_COUNT:
                 self._controller_event_count += 1
                 if isinstance(event, ScoresObserved):
@@ -84,64 +101,76 @@ class Recorder:
     def record_capture(self, frame: Frame, ignore_regions: Boxes | None = None) -> None:
         """`ignore_regions` are those of the frame's clip. Without them, the report understates accuracy."""
         self._latest_frame = frame
-        self._append_record(
-            RecordKind.CAPTURE,
-            time.monotonic(),
-            value=frame.captured_at_s,
-            frame_index=frame.index,
-            spend=round(frame.timestamp_s * 1e6) % 2**64,
-        )
-        if (
-            self._is_sampled
-            and random.random() < ACCURACY_SAMPLE_FRACTION
-            and len(self._labels_by_frame_index) < _MAX_PENDING_LABEL_COUNT
-        ):
+        self.append_capture(frame.index, frame.captured_at_s)
+        if random.random() < ACCURACY_SAMPLE_FRACTION and len(self._labels_by_frame_index) < _MAX_PENDING_LABEL_COUNT:
             self._labels_by_frame_index[frame.index] = (frame.labels, ignore_regions, True)
 
+    def append_capture(self, frame_index: int, captured_at_s: float) -> None:
+        """Record a capture without sampling it."""
+        writer = self._frame_writer
+        offset = writer.allocate_record()
+        _pack_capture(writer.window, offset, time.monotonic(), captured_at_s, frame_index, _CAPTURE)
+
     def record_skipped_frames(self, first_index: int, count: int) -> None:
-        self._append_record(RecordKind.SKIP, time.monotonic(), frame_index=first_index, size=count)
+        offset = self._frame_writer.allocate_record()
+        _pack_skip(self._frame_writer.window, offset, time.monotonic(), first_index, count, RecordKind.SKIP)
 
     def record_result(self, result: DetectionResult) -> None:
-        reason = result.reason or ""
-        if reason not in self._reason_indexes:
-            self._reason_indexes[reason] = len(self._reason_indexes)
-            self._append_event(recorded_events.ReasonNamed(str(reason)))
-        self._append_record(
-            RecordKind.RESULT,
-            time.monotonic(),
-            value=result.latency_ms,
-            frame_index=result.frame_index,
-            sequence=result.sequence or 0,
-            body_digest=b"" if result.reply is None else hashlib.sha256(result.reply.rstrip(b"\0")).digest(),
-            model_digest=result.model_digest,
-            version=result.model_version or 0,
-            status=result.source == "offloaded",
-            reason=self._reason_indexes[reason],
+        self.append_result(
+            result.frame_index,
+            result.sequence,
+            result.model_version,
+            get_digest_prefix(result.model_digest),
+            result.latency_ms,
+            result.reason,
+            result.reply,
+            result.source == "offloaded",
         )
         if (entry := self._labels_by_frame_index.pop(result.frame_index, None)) is not None:
             fields = (result.frame_index, result.model_version or 0, *entry, result.boxes, result.reply)
             self._append_event(recorded_events.ResultSampled(*fields, result.incarnation, result.sequence))
 
+    def append_result(
+        self,
+        frame_index: int,
+        sequence: int | None,
+        version: int | None,
+        model_prefix: int,
+        latency_ms: float,
+        reason: Reason | None,
+        reply: bytes | None,
+        is_offloaded: bool,
+    ) -> None:
+        """Record a result without sampling it."""
+        reason_index = self._reason_indexes.get(reason)
+        if reason_index is None:
+            reason_index = self._reason_indexes[reason] = len(self._reason_indexes)
+            self._append_event(recorded_events.ReasonNamed(str(reason or "")))
+        reply_digest = 0 if reply is None else compute_body_digest(reply.rstrip(b"\0"))
+        writer = self._frame_writer
+        offset = writer.allocate_record()
+        _pack_result(
+            writer.window, offset, time.monotonic(), latency_ms, reply_digest, model_prefix, frame_index, sequence or 0,
+            version or 0, reason_index, is_offloaded, _RESULT,
+        )  # fmt: skip
+
     def close(self) -> None:
         self._append_event(recorded_events.RunClosed())
 
     def _record_release(self, event: ReleaseCreated) -> None:
-        release = event.release
-        self._append_record(
-            RecordKind.RELEASE,
-            time.monotonic(),
-            value=event.incarnation,
-            frame_index=event.frame_index,
-            sequence=event.sequence,
-            body_digest=hashlib.sha256(release.payload).digest(),
-            model_digest=event.digest,
-            cost=release.cost,
-            spend=event.cumulative_spend,
-            version=event.version,
-            size=len(release.payload),
-        )
+        is_new_model = event.digest != self._model_digest
+        if is_new_model:
+            self._model_digest = event.digest
+            self._model_prefix = get_digest_prefix(event.digest)
+        payload = event.release.payload
+        writer = self._frame_writer
+        offset = writer.allocate_record()
+        _pack_release(
+            writer.window, offset, time.monotonic(), event.incarnation, compute_body_digest(payload),
+            self._model_prefix, event.cumulative_spend, event.frame_index, event.sequence, event.release.cost,
+            len(payload), event.version, _RELEASE,
+        )  # fmt: skip
         self._release_count += 1
-        is_new_model, self._model_digest = event.digest != self._model_digest, event.digest
         is_early_sample = self._release_count in (_DETAILED_RELEASE_COUNTS if self._is_detailed else (2,))
         is_replayed = self._is_detailed and self._controller_event_count < MAX_CONTROLLER_EVENT_COUNT
         is_status_sample = is_replayed and event.sequence % STATUS_INTERVAL == 0
@@ -150,7 +179,7 @@ class Recorder:
 
     def _sample_release(self, event: ReleaseCreated, *, has_details: bool) -> None:
         pixels, frame, release = None, self._latest_frame, event.release
-        if has_details and frame and frame.index == event.frame_index:
+        if has_details and frame and frame.index == event.frame_index and isinstance(frame.pixels, np.ndarray):
             pixels = frame.pixels
             self._labels_by_frame_index.setdefault(frame.index, (frame.labels, None, False))
         candidates = self.get_candidates(event.frame_index) if self._is_sampled else None

@@ -2,33 +2,52 @@
 
 import hashlib
 import itertools
+import struct
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
+
+import numpy as np
 
 from dpsplit.audit.canary import find_canary
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.events import Event
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol.codec import decode_message, encode_message
-from dpsplit.protocol.datagrams import DIGEST_PREFIX_BYTES, REPLY_STRUCT, REQUEST_STRUCT, get_digest_prefix
+from dpsplit.protocol.datagrams import REPLY_DTYPE, REQUEST_DTYPE
 from dpsplit.protocol.messages import GET_MODEL, GetModelRequest, GetModelResponse, SessionTicket
 from dpsplit.protocol.model_download import ModelDownload
 from dpsplit.protocol.round_messages import SEND_UPLOAD, SUM_UPLOADS, SumUploadsRequest, Upload
 from dpsplit.simulation import recorded_events
-from dpsplit.simulation.history_frames import FrameWriter, RecordKind
+from dpsplit.simulation.batch_scanner import BatchScanner, MessageOwner, scan_at_once
+from dpsplit.simulation.history_frames import FrameWriter, RecordKind, build_packer, compute_body_digest
 from dpsplit.simulation.recorder_store import describe_store_call
 from dpsplit.transport.network import Channel, Network
 
 MAX_RECORDED_BODY_BYTES = 4096
-_MALFORMED_HEADER = b"\xff".ljust(REQUEST_STRUCT.size, b"\0")  # no datagram has this kind
+_MALFORMED_HEADER = b"\xff".ljust(max(REQUEST_DTYPE.itemsize, REPLY_DTYPE.itemsize), b"\0")  # no datagram has this kind
 _SCAN_REPORT_INTERVAL = 1024
 
 AppendEvent = Callable[[Event], None]
 
 
-def compute_body_digest(body: bytes) -> int:
-    return get_digest_prefix(hashlib.sha256(body).digest())
+def _build_unpacker(header_dtype: np.dtype[np.void], field_names: str) -> Callable[[bytes], tuple[int, ...]]:
+    """Return a function that reads only these fields of a header, which must be in the header's order."""
+    codes = (
+        field.char.replace("L", "Q") if name in field_names.split() else f"{field.itemsize}x"
+        for name, (field, *_) in (header_dtype.fields or {}).items()
+    )
+    return struct.Struct("<" + "".join(codes)).unpack_from
+
+
+_REQUEST = RecordKind.REQUEST.value
+_REPLY = RecordKind.REPLY.value
+_REQUEST_HEADER_BYTES = REQUEST_DTYPE.itemsize
+_REPLY_HEADER_BYTES = REPLY_DTYPE.itemsize
+_unpack_request = _build_unpacker(REQUEST_DTYPE, "kind sequence digest_prefix cost cumulative_spend remaining_ms")
+_unpack_reply = _build_unpacker(REPLY_DTYPE, "kind sequence status edge_latency_ms covered_total latest_version")
+_pack_request = build_packer("time_s value body_digest model_prefix spend sequence cost size channel status kind")
+_pack_reply = build_packer("time_s value body_digest spend sequence size version channel reason status kind")
 
 
 def _limit_body(body: bytes) -> bytes | None:
@@ -39,8 +58,16 @@ class RecordingNetwork(Network):
     """Records a request before it passes to `network`, and a response before it returns to the caller."""
 
     def __init__(
-        self, network: Network, append_event: AppendEvent, frame_writer: FrameWriter | None, scanned_directory: Path
+        self,
+        network: Network,
+        append_event: AppendEvent,
+        frame_writer: FrameWriter | None,
+        scanned_directory: Path,
+        batch_scanner: BatchScanner | None = None,
     ) -> None:
+        self.scan_datagram: Callable[[bytes, MessageOwner], None] = (
+            batch_scanner.add_message if batch_scanner else scan_at_once
+        )
         self._scanned_directory = scanned_directory
         self._network = network
         self._append_event = append_event
@@ -137,54 +164,42 @@ class RecordingNetwork(Network):
 
 
 class _RecordingChannel:
+    __slots__ = ("_channel_id", "_network", "_on_message", "_scan_datagram", "_writer", "inner_channel")
     inner_channel: Channel
 
     def __init__(
-        self, channel_id: int, frame_writer: FrameWriter, network: RecordingNetwork, on_message: Callable[[bytes], None]
+        self, channel_id: int, writer: FrameWriter, network: RecordingNetwork, on_message: Callable[[bytes], None]
     ) -> None:
         self._channel_id = channel_id
-        self._append_record = frame_writer.append_record
+        self._writer = writer
         self._network = network
+        self._scan_datagram = network.scan_datagram
         self._on_message = on_message
 
     def send_message(self, plaintext: bytes) -> None:
-        header = plaintext if len(plaintext) >= REQUEST_STRUCT.size else _MALFORMED_HEADER
-        kind, sequence, digest_prefix, cost, spend, _, _, remaining_ms, *_ = REQUEST_STRUCT.unpack_from(header)
-        body = plaintext[REQUEST_STRUCT.size :]
-        self._append_record(
-            RecordKind.REQUEST,
-            time.monotonic(),
-            value=remaining_ms,
-            sequence=sequence,
-            body_digest=hashlib.sha256(body).digest(),
-            model_digest=digest_prefix.to_bytes(DIGEST_PREFIX_BYTES, "little"),
-            cost=cost,
-            spend=spend,
-            channel=self._channel_id,
-            size=len(body),
-            status=kind,
-        )
-        self._network.scan_message(plaintext, "request datagram")
+        header = plaintext if len(plaintext) >= _REQUEST_HEADER_BYTES else _MALFORMED_HEADER
+        kind, sequence, digest_prefix, cost, spend, remaining_ms = _unpack_request(header)
+        body = plaintext[_REQUEST_HEADER_BYTES:]
+        writer = self._writer
+        offset = writer.allocate_record()
+        _pack_request(
+            writer.window, offset, time.monotonic(), remaining_ms, compute_body_digest(body), digest_prefix, spend,
+            sequence, cost, len(body), self._channel_id, kind, _REQUEST,
+        )  # fmt: skip
+        self._scan_datagram(plaintext, self._network)
         self.inner_channel.send_message(plaintext)
 
     def receive_message(self, plaintext: bytes) -> None:
-        header = plaintext if len(plaintext) >= REPLY_STRUCT.size else _MALFORMED_HEADER
-        kind, sequence, status, edge_latency_ms, covered_total, latest_version, *_ = REPLY_STRUCT.unpack_from(header)
-        self._network.latest_reply_body = body = plaintext[REPLY_STRUCT.size :]
-        self._append_record(
-            RecordKind.REPLY,
-            time.monotonic(),
-            value=edge_latency_ms,
-            sequence=sequence,
-            body_digest=hashlib.sha256(body.rstrip(b"\0")).digest(),
-            spend=covered_total,
-            version=latest_version,
-            channel=self._channel_id,
-            size=len(body),
-            status=status,
-            reason=kind,
-        )
-        self._network.scan_message(plaintext, "reply datagram")
+        header = plaintext if len(plaintext) >= _REPLY_HEADER_BYTES else _MALFORMED_HEADER
+        kind, sequence, status, edge_latency_ms, covered_total, latest_version = _unpack_reply(header)
+        self._network.latest_reply_body = body = plaintext[_REPLY_HEADER_BYTES:]
+        writer = self._writer
+        offset = writer.allocate_record()
+        _pack_reply(
+            writer.window, offset, time.monotonic(), edge_latency_ms, compute_body_digest(body.rstrip(b"\0")),
+            covered_total, sequence, len(body), latest_version, self._channel_id, kind, status, _REPLY,
+        )  # fmt: skip
+        self._scan_datagram(plaintext, self._network)
         self._on_message(plaintext)
 
     def close(self) -> None:

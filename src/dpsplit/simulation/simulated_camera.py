@@ -43,6 +43,7 @@ class LoadShedder:
     def __init__(self, table: FaultTable, host_frame_rate: float, network: NetworkSettings) -> None:
         slack_s = REPLY_TIMEOUT_S - RELEASE_WAIT_S - (network.round_trip_ms + network.jitter_ms) / 1000
         self.slack_s = max(slack_s, _MIN_SLACK_S)
+        self.max_delay_s = self.slack_s - _EDGE_ALLOWANCE_S  # a frame that waits longer for its process is skipped
         self._table = table
         self._gain = _LEVEL_CHANGE_PER_S / max(host_frame_rate, _MIN_CONTROL_FRAME_RATE)
 
@@ -78,13 +79,11 @@ class SimulatedCamera:
     timers: TimerWheel
     phase_s: float
     fps: float
-    is_precomputed: bool = False
 
     async def capture_frames(self, start_monotonic_s: float, duration_s: float) -> None:
         """Capture from now until `duration_s`. Frames that were due while no process ran are not this run's."""
-        # A precomputed frame is submitted when its release is due.
-        first_due_s = start_monotonic_s + self.phase_s + RELEASE_WAIT_S * self.is_precomputed
-        max_delay_s = self.shedder.slack_s - _EDGE_ALLOWANCE_S
+        first_due_s = start_monotonic_s + self.phase_s
+        max_delay_s = self.shedder.max_delay_s
         index, frame_count = map(self._count_frames_before, (time.monotonic() - start_monotonic_s, duration_s))
         completion = asyncio.get_running_loop().create_future()
 

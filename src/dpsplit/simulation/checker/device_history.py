@@ -176,7 +176,7 @@ class DeviceHistory(Subject):
 
 
 def load_device_history(
-    history_directory: Path, device: DeviceRecord, run_record: RunRecord, summary: Summary, trace: Trace | None
+    history_directory: Path, device: DeviceRecord, run_record: RunRecord, summary: Summary, trace: Trace | None = None
 ) -> DeviceHistory:
     runs = []
     for index, path in enumerate(list_process_runs(history_directory / "device" / device.device_id)):

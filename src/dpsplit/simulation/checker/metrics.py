@@ -121,7 +121,9 @@ def _add_frames(history: DeviceHistory, run: ProcessRun) -> EligibleFrames:
         eligible_times_s, np.append(is_offloaded[is_eligible], skipped), np.append(lacks_grant[is_eligible], skipped)
     )
     # The goals count only the frames that a trace lets through in time. One without a release counts at its capture.
-    sent = join_records(run.transmissions, "sequence", results["sequence"])
+    sent = join_records(
+        run.transmissions, "sequence", join_records(run.releases, "frame_index", captures["frame_index"])["sequence"]
+    )
     sent_at_s = np.where(sent["kind"] > 0, sent["time_s"], captures["value"])
     round_trips_s = history.get_traced_round_trips_s(np.append(sent_at_s[is_eligible], skip_times_s[is_skip_eligible]))
     indexes = np.flatnonzero(round_trips_s < MAX_TIMELY_ROUND_TRIP_S)

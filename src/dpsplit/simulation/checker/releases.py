@@ -22,8 +22,8 @@ from dpsplit.simulation.checker.device_history import (
     is_first_occurrence,
     join_records,
 )
+from dpsplit.simulation.history_frames import compute_body_digest
 from dpsplit.simulation.recorded_events import ReleaseSampled, ScoresSampled
-from dpsplit.simulation.recorder_network import compute_body_digest
 
 # An event loop's timers count whole milliseconds of a coarse clock.
 _TIMER_RESOLUTION_S = 0.003

@@ -6,13 +6,14 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
+from dpsplit.common.events import Ready
 from dpsplit.device.events import UploadSent
 from dpsplit.protocol.datagrams import DEADLINE_MS, Status
 from dpsplit.simulation.checker.device_history import DeviceHistory, ProcessRun, get_end_s, join_records
 from dpsplit.simulation.checker.fault_impact import get_fault_key
 from dpsplit.simulation.checker.summary import Summary, count_in_bins
 from dpsplit.simulation.history import FaultRecord
-from dpsplit.simulation.recorded_events import ChannelClosed, RunStarted
+from dpsplit.simulation.recorded_events import ChannelClosed
 
 PHASE_BIN_MS = 0.5
 PHASE_BIN_COUNT = 1000
@@ -66,7 +67,7 @@ def _add_milestones(history: DeviceHistory) -> None:
     summary = history.summary
     record = history.run_record
     start_s = record.start_monotonic_s
-    for time_s, _ in history.list_events(RunStarted)[:1]:
+    for time_s, _ in history.list_events(Ready)[:1]:
         summary.add_maximum("start_up_s", start_s - time_s)
     session_times_s = np.array([time_s for run in history.runs for time_s, _ in run.channels]) - start_s
     summary.add_total("timeline/opened", count_in_bins(session_times_s[session_times_s > 0], record.second_count))
