@@ -11,3 +11,5 @@
 **Cost.** Two members cannot return to retired addresses at once. A first supervisor of release 0.3 names no host.
 
 **Test.** `test_earlier_hosts_do_not_restart_the_third_member` in `tests/store/test_etcd_recovery.py`. The expected failure beside it shows the supervisor of release 0.3, which is open. No fix is left to try: refusing a request without a host would block a restart during the upgrade, and a connection's source address differs behind NAT.
+
+**Closed** by protocol version 3: a member refuses every call of an earlier supervisor, so each request to stop names its host. The expected failure imitated that supervisor, and is deleted.

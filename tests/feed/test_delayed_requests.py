@@ -61,7 +61,6 @@ async def test_a_late_liveness_report_replaces_no_newer_state(room):
     [
         ([(1, 100, True), (2, 0.01, True), (1, 100.001, False), (2, 0.2, True)], 1),
         ([(2, 0.1, True), (1, 100, True), (2, 0.2, True)], None),  # a late first report must not exclude run 2
-        ([(2, 0, True), (1, 0, True), (2, 0, True)], None),  # an edge of release 0.3 states no `uptime_s`
     ],
 )
 async def test_a_late_liveness_report_of_an_earlier_run_records_no_restart(room, reports, expected_restart_count):

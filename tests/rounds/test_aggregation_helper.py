@@ -12,12 +12,11 @@ from dpsplit.aggregation.masking import sum_masks, unmask_sum
 from dpsplit.aggregation_helper import witness
 from dpsplit.aggregation_helper.server import open_helper_store, run_aggregation_helper
 from dpsplit.aggregation_helper.witness import AnswerWitness
-from dpsplit.common.errors import ConflictError, InvalidInputError, PermissionDeniedError, UnavailableError
+from dpsplit.common.errors import ConflictError, InvalidInputError, PermissionDeniedError
 from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.round_messages import (
-    GET_ANSWERED_ROUND,
     GET_HELPER_STATE,
     GET_MASK_SUM,
     GET_VERIFIER_SHARES,
@@ -216,13 +215,6 @@ async def test_stored_answer_is_repeated_after_a_reboot(client, tmp_path, monkey
     monkeypatch.setattr(witness, "MEMORY_DIRECTORY", tmp_path)
     async with client.serve_helper():
         assert await client.call_method(GET_MASK_SUM, request) == answer
-
-
-async def test_coordinator_of_release_0_3_is_refused_before_it_opens_a_round(client, deployment):
-    async with client.serve_helper():
-        with pytest.raises(UnavailableError, match="upgrade dpsplit on coordinator-0"):
-            await client.call_method(GET_ANSWERED_ROUND, Empty())
-        assert await client.call_method(GET_ANSWERED_ROUND, Empty(), deployment.build_runtime(Role.MONITOR)) == 0
 
 
 def test_two_processes_with_one_key_record_one_manifest(tmp_path, monkeypatch):

@@ -40,9 +40,7 @@ from tests.support.faulty_members import (
     run_member_with_little_space,
     run_member_with_slow_copy,
     run_member_with_switchable_latency,
-    run_member_without_peer_url,
 )
-from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.store import open_store
 from tests.support.store_cluster import CounterLoad, manage_members, start_members, wait_until_ready
 
@@ -309,21 +307,6 @@ async def test_earlier_hosts_do_not_restart_the_third_member(deployment, members
         member.start()
     await wait_until(lambda: members[0].is_ready() or members[0].get_events().count("member_stopped") > 8, 120)
     assert "member_stopped" not in members[2].get_events()
-
-
-@pytest.mark.xfail(reason="bug 717: a first member of release 0.3 names no host", raises=OpenBugError)
-async def test_earlier_host_of_the_third_release_does_not_restart_the_third_member(deployment, members):
-    await start_members(members)
-    await kill_members(members)
-    await retire_members(deployment, members[:2], members[2:])
-    members[0].run_member = run_member_without_peer_url
-    for member in members:
-        member.start()
-    await wait_until(
-        lambda: "member_stopped" in members[2].get_events() or members[0].get_events().count("member_stopped") > 8, 120
-    )
-    with expect_open_bug():
-        assert "member_stopped" not in members[2].get_events()
 
 
 async def test_compaction_continues_after_a_member_that_is_down(deployment, members, store):

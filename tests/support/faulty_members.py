@@ -6,7 +6,7 @@ import os
 import shutil
 from unittest import mock
 
-from dpsplit.store.etcd import inspection, messages, process, supervisor
+from dpsplit.store.etcd import inspection, process, supervisor
 from dpsplit.store.etcd.directory import MemberDirectory
 from tests.support.store_cluster import MemberProcess
 
@@ -47,12 +47,6 @@ def run_member_with_full_host(*arguments):
 def run_member_with_full_host_and_memory(*arguments):
     with mock.patch.object(inspection, "_copy_data", side_effect=OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))):
         run_member_with_full_disk(*arguments)
-
-
-def run_member_without_peer_url(*arguments):
-    """Its requests to stop a member name no host, like those of release 0.3."""
-    with mock.patch.object(messages, "StopRequest", return_value=messages.StopRequest()):
-        MemberProcess.run_member(*arguments)
 
 
 def run_member_with_slow_copy(*arguments):

@@ -23,7 +23,7 @@ from dpsplit.common.errors import ConflictError, InvalidInputError, PermissionDe
 from dpsplit.common.events import Ready
 from dpsplit.protocol import round_messages
 from dpsplit.protocol.codec import encode_message
-from dpsplit.protocol.identity import Identity, Role
+from dpsplit.protocol.identity import Identity
 from dpsplit.protocol.messages import MAX_ROUND_INCREMENT, Empty
 from dpsplit.protocol.round_messages import MAX_ROUND_DEVICE_COUNT, HeaderList, HelperState, UploadHeader
 from dpsplit.protocol.signatures import Signed
@@ -127,7 +127,6 @@ class _AggregationHelper:
         self._witness = AnswerWitness(runtime.credentials.role_key)
         self._lock = asyncio.Lock()
         self.handlers: Handlers = {
-            round_messages.GET_ANSWERED_ROUND: self._get_answered_round,
             round_messages.GET_HELPER_STATE: self._get_state,
             round_messages.GET_VERIFIER_SHARES: self._get_verifier_shares,
             round_messages.GET_MASK_SUM: self._get_mask_sum,
@@ -136,12 +135,6 @@ class _AggregationHelper:
     async def check_store(self) -> None:
         """Write to the store, so that no device pays for a round whose answer a full or read-only disk would refuse."""
         await self._store.commit_transaction(Transaction({}, {_PROBE_KEY: b"1"}))
-
-    async def _get_answered_round(self, caller: Identity, request: Empty) -> int:
-        """A coordinator of release 0.3 calls this before it opens a round, which would be charged and then refused."""
-        if caller.role is Role.COORDINATOR:
-            raise UnavailableError(f"this helper answers no round of release 0.3; upgrade dpsplit on {caller.name}")
-        return (await self._get_state(caller, request)).answered_round
 
     async def _get_state(self, caller: Identity, request: Empty) -> HelperState:
         await self.check_store()

@@ -24,7 +24,7 @@ class StoreSpace:
     async def poll_members(self) -> None:
         while self._runtime.configuration.store.kind == "etcd":
             endpoints = typing.cast(list[StoreEndpoint], list(self._runtime.fleet.get_endpoints(Role.STORE)))
-            with contextlib.suppress(DpsplitError):  # A member of release 0.3 refuses this caller.
+            with contextlib.suppress(DpsplitError):  # the last known state stays
                 statuses = (await collect_statuses(self._runtime, endpoints)).values()
                 if fractions := [status.used_bytes / status.quota_bytes for status in statuses if status.used_bytes]:
                     self.problem = (

@@ -389,7 +389,7 @@ class CatchUp:
             run_ids = [item.run_id for item in sorted(items, key=lambda item: item.hour)[-_MAX_RELAYED_RUN_COUNT:]]
             numbers = await self._thread.run_function(functools.partial(state.read_run_numbers, run_ids))
             reports = []
-            with contextlib.suppress(DpsplitError):  # a peer of release 0.3 relays nothing
+            with contextlib.suppress(DpsplitError):  # the hours are then copied as sums
                 reports = await self._call_peer(peer, READ_RELAYED_REPORTS, numbers)
             for _, report in reports:
                 if report.publisher_id != self.publisher_id:

@@ -13,12 +13,12 @@ class LivenessOrder:
         self._start_times_s: dict[int, float] = {}  # by run: an upper bound, from its least delayed report
 
     def accept_report(self, run_id: int, uptime_s: float, now_s: float) -> None:
-        """Raise UnavailableError for an outdated report. An edge of release 0.3 always has an `uptime_s` of 0."""
+        """Raise UnavailableError for an outdated report."""
         if run_id == self._run_id and uptime_s < self._uptime_s:
             raise UnavailableError(f"a report with uptime_s {uptime_s:.1f} follows one with {self._uptime_s:.1f}")
         start_s = min(now_s - uptime_s, self._start_times_s.get(run_id, now_s))
         is_earlier_run = run_id != self._run_id and run_id in self._start_times_s
-        if is_earlier_run and uptime_s > 0 and start_s + uptime_s < self._start_times_s[self._run_id]:
+        if is_earlier_run and start_s + uptime_s < self._start_times_s[self._run_id]:
             raise UnavailableError(f"a report of run_id {run_id} follows one of the later run {self._run_id}")
         self._run_id, self._uptime_s, self._start_times_s[run_id] = run_id, uptime_s, start_s
         if len(self._start_times_s) > _MAX_RUN_COUNT:

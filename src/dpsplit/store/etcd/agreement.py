@@ -73,5 +73,5 @@ class AgreementChecker:
     async def _request_digest(self, endpoint: Endpoint, request: DigestRequest) -> bytes | None:
         try:
             return await self._runtime.client.call_method(endpoint, COMPUTE_DIGEST, request)
-        except DpsplitError:  # it does not serve, or its release lacks the method
+        except DpsplitError:  # it does not serve
             return None

@@ -273,7 +273,8 @@ class LocalMember:
     async def admit_learner(self, caller: Identity, request: messages.AdmitRequest) -> messages.AdmitResponse:
         """Remove the caller's earlier member and any learner, and add the caller as a learner."""
         async with self._membership_lock:
-            process, peer_url = self._get_process(request.run_id), request.peer_url or self._peer_urls[caller.name]
+            process = self._get_process(request.run_id)
+            peer_url = request.peer_url
             self._check_current_host(caller.name, peer_url)
             await read_through_log(process, [])
             members = await process.list_members()

@@ -66,7 +66,7 @@ class MemberStatus(Struct, frozen=True):
 
 
 class StopRequest(Struct, frozen=True):
-    peer_url: str = ""  # the caller's, from its own file; release 0.3 sends none
+    peer_url: str  # the caller's, from its own file
 
 
 class StopResponse(Struct, frozen=True):
@@ -105,7 +105,7 @@ class DiskReport(Struct, frozen=True):
     phase: Phase | None
     position: Position | None
     etcd_version: Version = ()
-    lineage: Lineage | None = None  # None without a position, and from a supervisor of release 0.3
+    lineage: Lineage | None = None  # None without a position
     awaits_restore: bool = False
     is_writable: bool = True  # it has recorded the epoch
     has_ample_space: bool = True  # for a copy of its data, by an upper estimate
@@ -151,7 +151,7 @@ class AdmitRequest(Struct, frozen=True):
 
     run_id: int
     members: tuple[Member, ...]
-    peer_url: str = ""  # default: the caller's in the voter's configuration
+    peer_url: str  # the caller's, from its own file
 
 
 class AdmitResponse(Struct, frozen=True):

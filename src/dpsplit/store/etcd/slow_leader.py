@@ -48,7 +48,7 @@ async def watch_link_latency(runtime: Runtime, member: LocalMember) -> None:
         started_at_s = time.monotonic()
         try:
             await runtime.client.call_method(endpoint, PING_MEMBER, Empty(), timeout_s=_PING_TIMEOUT_S)
-        except DpsplitError:  # it is down, or its release lacks the method
+        except DpsplitError:  # it is down
             return None
         return time.monotonic() - started_at_s
 

@@ -280,7 +280,7 @@ class _Supervisor:
                 return await call_method(endpoint, messages.COMPUTE_DISK_DIGEST, request, timeout_s=timeout_s)
             except ConflictError:  # its supervisor has restarted
                 raise
-            except DpsplitError as error:  # the revision is compacted, or its release lacks the method
+            except DpsplitError as error:  # the revision is compacted
                 _logger.warning("the disk of %s is not compared at revision %d: %s", name, revision, error)
                 return None
 
