@@ -13,7 +13,7 @@ from dpsplit.protocol.budget_messages import CHARGE_UPDATE, OPEN_INCARNATION, RE
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.messages import RoundParameters
 from dpsplit.simulation.checker.arithmetic import compute_upload_cost
-from dpsplit.simulation.checker.device_history import DeviceHistory, ProcessRun, is_first_occurrence, join_records
+from dpsplit.simulation.checker.device_history import DeviceHistory, ProcessRun, is_first_occurrence
 from dpsplit.simulation.recorded_events import UploadTransmitted
 
 # The declared bound on the unused part of a run's grants, in seconds of frames at the cap: the first grant and twice
@@ -66,7 +66,7 @@ def _check_feature_spend(history: DeviceHistory, account: Account) -> None:
     recorded, budget, summary = account.feature_spend, account.feature_budget, history.summary
     for run in history.runs:
         numbers = {call.request.incarnation for call in run.decode_calls(RESERVE_BUDGET)}
-        sent_numbers = join_records(run.releases, "sequence", run.transmissions["sequence"])["value"]
+        sent_numbers = run.transmitted_releases["value"]
         latest = _Totals()
         for number in sorted(numbers.union(np.unique(run.releases["value"]), np.unique(sent_numbers))):
             latest = _check_incarnation(history, run, number, earlier_granted=totals.granted, budget=budget)
@@ -117,11 +117,11 @@ def _check_incarnation(
 
 def _check_coverage(run: ProcessRun, number: int, grants: list[tuple[float, int]]) -> int:
     """Each distinct payload is paid for by a grant that arrived before it left. Return the incarnation's spend."""
-    releases = run.releases[run.releases["value"] == number]
+    releases = run.releases.compress(run.releases["value"] == number)
     detail = "the cumulative spend at sequence {[sequence]} is not the sum of the releases' costs"
     run.check_items("B9", releases, np.cumsum(releases["cost"]) == releases["spend"], detail)
-    sent = run.transmissions[join_records(run.releases, "sequence", run.transmissions["sequence"])["value"] == number]
-    sent = sent[is_first_occurrence(sent["body_digest"])]
+    sent = run.transmissions.compress(run.transmitted_releases["value"] == number)
+    sent = sent.compress(is_first_occurrence(sent["body_digest"]))
     times_s = np.array([time_s for time_s, _ in grants])
     totals = np.maximum.accumulate(np.array([0] + [total for _, total in grants], np.uint64))
     is_covered = np.cumsum(sent["cost"]) <= totals[times_s.searchsorted(sent["time_s"], "right")]

@@ -61,23 +61,24 @@ def _check_payload(sample: ReleaseSampled, subject: Subject, totals: Summary) ->
     max_count, dropout, decoy = level.max_cell_count, level.dropout_probability, level.decoy_probability
     cost = compute_release_cost(max_cell_count=max_count, dropout_probability=dropout, decoy_probability=decoy)
     subject.check_item("B9", cost <= level.cost, f"its level costs {cost:.0f}, but {level.cost} was charged")
-    slots = np.frombuffer(sample.payload, level.index_dtype).astype(np.int64)
-    cells = slots[slots < level.cell_count]
-    padding = np.full(len(slots) - len(cells), np.iinfo(level.index_dtype).max)
-    is_sorted = np.array_equal(slots, np.concatenate([np.unique(cells), padding]))
-    subject.check_item("P2", is_sorted, "the payload is not a sorted set of cells, followed by empty slots")
+    slots = np.frombuffer(sample.payload, level.index_dtype).tolist()
+    cells = {slot for slot in slots if slot < level.cell_count}
+    padding = [256**level.index_dtype.itemsize - 1] * (len(slots) - len(cells))
+    subject.check_item(
+        "P2", slots == sorted(cells) + padding, "the payload is not a sorted set of cells, followed by empty slots"
+    )
     clean_cells = layout.missed_cells if sample.clean_cells is None else sample.clean_cells
-    kept_cells = np.unique(clean_cells[: level.max_cell_count])
-    kept_cells = kept_cells[kept_cells >= 0]
-    clipped_cells, decoys = np.setdiff1d(clean_cells[clean_cells >= 0], kept_cells), np.setdiff1d(cells, kept_cells)
+    kept_cells = {cell for cell in clean_cells[:max_count].tolist() if cell >= 0}
+    clipped_cells = {cell for cell in clean_cells[max_count:].tolist() if cell >= 0} - kept_cells
+    decoys = np.array(sorted(cells - kept_cells), np.int64)
     decoy_mean = (level.cell_count - len(kept_cells)) * decoy
     _add_count(totals, "decoys", len(decoys), decoy_mean)
     _add_count(
         totals, "kept_decoys", len(decoys), _OVERFLOW_FACTOR * min(decoy_mean, level.slot_count - len(kept_cells))
     )
-    _add_count(totals, "clipped", np.isin(clipped_cells, cells).sum(), len(clipped_cells) * decoy)
-    if len(kept_cells):
-        _add_count(totals, "incomplete", not np.isin(kept_cells, cells).all(), dropout * (1 - decoy ** len(kept_cells)))
+    _add_count(totals, "clipped", len(clipped_cells & cells), len(clipped_cells) * decoy)
+    if kept_cells:
+        _add_count(totals, "incomplete", not kept_cells <= cells, dropout * (1 - decoy ** len(kept_cells)))
     if sample.candidates is not None:
         _count_jittered_cells(sample, sample.candidates, clean_cells, layout, totals)
     totals.add_total("decoy_quantile_counts", statistics.count_quantiles((decoys + 0.5) / level.cell_count))

@@ -41,6 +41,7 @@ def find_first_indexes(
     """Return, for each query, the index of the first equal key, and whether there is one."""
     if not len(keys):
         return np.zeros(len(queries), np.intp), np.zeros(len(queries), bool)
+    keys = np.ascontiguousarray(keys)
     sorted_indexes = keys.argsort(kind="stable")
     indexes = sorted_indexes.take(keys[sorted_indexes].searchsorted(queries), mode="clip")
     return indexes, keys[indexes] == queries
@@ -49,8 +50,10 @@ def find_first_indexes(
 def join_records(records: Records, field: str, queries: NDArray[np.integer]) -> Records:
     """Return, for each query, the first record with that value in `field`, or a zero record, whose kind is 0."""
     indexes, is_found = find_first_indexes(records[field], queries)
-    joined = np.zeros(len(queries), RECORD_DTYPE)
-    joined[is_found] = records[indexes[is_found]]
+    if not len(records):
+        return np.zeros(len(queries), RECORD_DTYPE)
+    joined = records.take(indexes)  # `take` and `compress` copy whole records, and indexing each field by itself
+    joined[~is_found] = 0
     return joined
 
 
@@ -59,7 +62,11 @@ def get_end_s(fault: FaultRecord) -> float:
 
 
 def is_first_occurrence(values: NDArray[np.integer]) -> NDArray[np.bool_]:
-    return find_first_indexes(values, values)[0] == np.arange(len(values))
+    sorted_indexes = values.argsort(kind="stable")
+    sorted_values = values[sorted_indexes]
+    is_first = np.ones(len(values), bool)
+    is_first[sorted_indexes[1:][sorted_values[1:] == sorted_values[:-1]]] = False
+    return is_first
 
 
 class ProcessRun(Subject):
@@ -68,20 +75,26 @@ class ProcessRun(Subject):
     def __init__(self, events: EventLog, records: Records, *, label: str, summary: Summary) -> None:
         super().__init__(label, summary)
         self.events = events
+        kinds = records["kind"].copy()
         self.captures, self.skips, self.releases, self.requests, self.replies, self.results = (
-            records[records["kind"] == kind] for kind in RecordKind
+            records.compress(kinds == kind) for kind in RecordKind
         )
-        self.transmissions = self.requests[self.requests["status"] == Kind.RELEASE]
-        self.answers = self.replies[self.replies["reason"] == Kind.RELEASE]
-        self.offloaded_results = self.results[self.results["status"] == 1]
+        self.transmissions = self.requests.compress(self.requests["status"] == Kind.RELEASE)
+        self.answers = self.replies.compress(self.replies["reason"] == Kind.RELEASE)
+        self.offloaded_results = self.results.compress(self.results["status"] == 1)
         self.reason_names = [event.reason for _, event in events.iterate_events(recorded_events.ReasonNamed)]
         self.is_closed = bool(events.list_events(recorded_events.RunClosed))
         self.channels = events.list_events(recorded_events.ChannelOpened)
         self.calls = self._pair_calls()
 
     @functools.cached_property
+    def transmitted_releases(self) -> Records:
+        """The release of each transmission, or a zero record."""
+        return join_records(self.releases, "sequence", self.transmissions["sequence"])
+
+    @functools.cached_property
     def first_transmissions(self) -> Records:
-        return self.transmissions[is_first_occurrence(self.transmissions["sequence"])]
+        return self.transmissions.compress(is_first_occurrence(self.transmissions["sequence"]))
 
     @functools.cached_property
     def first_answers(self) -> Records:
@@ -132,7 +145,7 @@ class DeviceHistory(Subject):
 
     @functools.cached_property
     def releases(self) -> Records:
-        return np.concatenate([np.zeros(0, RECORD_DTYPE), *(run.releases for run in self.runs)])
+        return np.frombuffer(b"".join(run.releases.tobytes() for run in self.runs), RECORD_DTYPE)
 
     @property
     def limits(self) -> Limits:

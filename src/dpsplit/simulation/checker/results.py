@@ -49,7 +49,7 @@ def _check_labels(run: ProcessRun) -> None:
     run.check_items("D4", run.results, is_labelled, detail)
     offloaded, indexes = run.offloaded_results, run.offloaded_results["frame_index"]
     releases = join_records(run.releases, "frame_index", indexes)
-    accepted = run.answers[run.answers["status"] == Status.OK]
+    accepted = run.answers.compress(run.answers["status"] == Status.OK)
     # A retry can be answered twice, with different bodies, so a reply is found by its sequence and its body together.
     accepted["body_digest"] ^= accepted["sequence"]
     replies = join_records(accepted, "body_digest", offloaded["body_digest"] ^ releases["sequence"])
@@ -82,7 +82,7 @@ def _count_ignored_releases(history: DeviceHistory, run: ProcessRun) -> None:
     first_sent = run.first_transmissions
     first_answers = run.first_answers
     is_answered = first_answers["kind"] > 0
-    answered = first_sent[is_answered & (first_answers["channel"] == first_sent["channel"])]
+    answered = first_sent.compress(is_answered & (first_answers["channel"] == first_sent["channel"]))
     np.maximum.at(last_answered_s, answered["channel"], answered["time_s"])
     link_faults = history.own_faults + [fault for fault in history.run_record.faults if fault.role == "edge"]
     is_due = first_sent["time_s"] + _REORDERING_MARGIN_S < last_answered_s[first_sent["channel"]]
