@@ -1,0 +1,1 @@
+"""The cameras and links of `camera_latency`. Nothing here imports the product."""
