@@ -34,7 +34,6 @@ import time
 from pathlib import Path
 
 import psutil
-
 from benchmarks.camera_rig.clips import CODE_COUNT, CODECS, RTSP_SERVER_SOURCE, encode_clip, read_frame_code
 from benchmarks.camera_rig.relays import RELAY_HOST, CameraRelay, ServerRelay
 

@@ -14,7 +14,8 @@ import numpy as np
 
 from dpsplit.camera.calibration import Calibration, Mask, build_calibration, find_calibration, load_calibration
 from dpsplit.common.errors import DpsplitError, InvalidInputError
-from dpsplit.detector.frames import INPUT_SCALE, Letterbox, Pixels
+from dpsplit.detector.frames import Letterbox, Pixels
+from dpsplit.detector.images import PlanarImage
 from dpsplit.device.camera_device import CameraDevice
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
 from dpsplit.device.link_connection import LinkConnection, run_with_link
@@ -154,7 +155,7 @@ class Detector:
                 self._frame_index,
                 called_at_s if timestamp_s is None else float(timestamp_s),
                 called_at_s,
-                calibration.letterbox.resize_image(image, INPUT_SCALE),
+                PlanarImage.from_rgb(image.copy()),  # a training frame can outlast the call
                 has_source_time=timestamp_s is not None,
             )
             self._result = concurrent.futures.Future()

@@ -11,11 +11,13 @@ import sys
 import time
 from unittest import mock
 
+import av
 import numpy as np
 import psutil
 import pytest
 
 from dpsplit.camera.calibration import Calibration
+from dpsplit.camera.picture import PictureBuilder
 from dpsplit.camera.video import (
     RecordingIdentity,
     SourceFrame,
@@ -284,12 +286,13 @@ async def test_camera_that_becomes_faster_keeps_its_run_until_an_accountant_answ
 
     class FasterJob(VideoJob):
         def read_frames(self, fps, stop):
-            image, start_s, index = np.zeros((180, 320, 3), np.uint8), time.monotonic(), 0
+            picture = PictureBuilder(0).build_picture(av.VideoFrame.from_ndarray(np.zeros((180, 320, 3), np.uint8)), 1)
+            start_s, index = time.monotonic(), 0
             schedule = LiveSchedule(fps, 10, can_raise_rate=self.source.can_raise_rate)
             while not stop.wait(start_s + index / 10 - time.monotonic()):
                 if frame_index := schedule.admit_frame(index / 10, time.monotonic()):
                     fields = {"fps": schedule.fps, "assignment": schedule.assignment}
-                    yield SourceFrame(frame_index, 0, schedule.source_time_s, image, CALIBRATION.letterbox, **fields)
+                    yield SourceFrame(frame_index, 0, schedule.source_time_s, picture, **fields)
                 index += 10 // rates[-1]
 
     def count_releases(incarnation):

@@ -17,6 +17,7 @@ import uvloop
 
 from dpsplit.api import Detector
 from dpsplit.camera.calibration import Calibration
+from dpsplit.camera.picture import PictureBuilder
 from dpsplit.camera.video import SourceFrame, VideoSource, probe_source
 from dpsplit.camera.video_schedule import LiveSchedule
 from dpsplit.common.child_process import ParentConnection
@@ -68,19 +69,18 @@ class _LiveJob(_FileJob):
     def read_frames(self, fps: float | None, stop: threading.Event) -> Generator[SourceFrame]:
         """Decode the recording in real time, as that of a network camera is."""
         start_s = time.monotonic()
+        pictures = PictureBuilder(0)
         schedule = LiveSchedule(self.properties.fps)
         schedule.start_connection(start_s)
         with av.open(self.source.address) as container:
             for index, frame in enumerate(container.decode(video=0)):
-                image = frame.to_ndarray(format="rgb24", threads=1).astype("uint8", copy=False)
                 time_s = index / self.properties.fps
                 if schedule.admit_frame(time_s, time.monotonic(), arrived_at_s=start_s + time_s) is not None:
                     yield SourceFrame(
                         index,
                         time.time(),
                         schedule.source_time_s,
-                        image,
-                        self.properties.letterbox,
+                        pictures.build_picture(frame, 1),
                         arrived_at_s=start_s + time_s,
                         assignment=schedule.assignment,
                     )

@@ -121,15 +121,7 @@ def read_file_frames(source: VideoSource, fps: float | None, stop: threading.Eve
                 previous_time_s = time_s
                 is_repeated |= history.record_frame(digest + b"%f" % time_s, is_keyframe=frame.key_frame)
             if (timestamp_s := schedule.admit_frame(time_s, period_s)) is not None:
-                yield SourceFrame(
-                    frame_index,
-                    timestamp_s,
-                    timestamp_s,
-                    picture.to_rgb(),
-                    picture.letterbox,
-                    is_repeated,
-                    picture=picture,
-                )
+                yield SourceFrame(frame_index, timestamp_s, timestamp_s, picture, is_repeated)
 
 
 def _combine_first_digests(image_digests: Iterable[bytes]) -> bytes:

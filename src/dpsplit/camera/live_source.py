@@ -62,13 +62,11 @@ def _schedule_frames(
                 frame_index,
                 time.time(),
                 schedule.source_time_s,
-                live.picture.to_rgb(),
-                live.picture.letterbox,
+                live.picture,
                 is_repeated=is_repeated,
                 fps=schedule.fps,
                 arrived_at_s=live.arrived_at_s,
                 assignment=schedule.assignment._replace(is_reordered=live.is_reordered),
-                picture=live.picture,
             )
 
 

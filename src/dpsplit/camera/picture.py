@@ -8,11 +8,13 @@ from av.video.plane import VideoPlane
 from av.video.reformatter import ColorRange, VideoReformatter
 
 from dpsplit.detector.frames import Letterbox, Pixels
+from dpsplit.detector.images import PlanarImage, get_yuv_color_space
 
 # The bits of an orientation
 _TRANSPOSED = 1
 _ROWS_REVERSED = 2
 _COLUMNS_REVERSED = 4
+_YUV_FORMAT_NAMES = ("yuv420p", "yuvj420p", "yuv422p", "yuvj422p", "yuv444p", "yuvj444p")
 
 
 class Picture(NamedTuple):
@@ -21,16 +23,15 @@ class Picture(NamedTuple):
     letterbox: Letterbox  # of the upright picture
     reformatter: VideoReformatter  # shared by a source's pictures, so only one thread may convert them
 
-    @property
-    def is_full_range(self) -> bool:
-        return self.frame.color_range == ColorRange.JPEG or self.frame.format.name.startswith("yuvj")
-
-    def get_planes(self) -> tuple[Pixels, ...]:
-        """Return upright views of the Y, U and V planes in 4:2:0. Only another pixel format is copied."""
+    def to_planar_image(self) -> PlanarImage:
+        """Return upright views of the decoder's planes. Only a format other than 8-bit planar YUV is converted."""
         frame = self.frame
-        if frame.format.name not in ("yuv420p", "yuvj420p"):
-            frame = self.reformatter.reformat(frame, format="yuv420p", interpolation="POINT", threads=1)
-        return tuple(self._turn_upright(_view_plane(plane)) for plane in frame.planes)
+        format_name = frame.format.name
+        if format_name not in _YUV_FORMAT_NAMES:
+            return PlanarImage.from_rgb(self.to_rgb())
+        luma, blue, red = (self._turn_upright(_view_plane(plane)) for plane in frame.planes)
+        is_full_range = frame.color_range == ColorRange.JPEG or format_name.startswith("yuvj")
+        return PlanarImage((luma, blue, red), get_yuv_color_space(int(frame.colorspace), is_full_range))
 
     def to_rgb(self) -> Pixels:
         """Return the upright image as a view of three contiguous planes."""

@@ -57,18 +57,23 @@ class VideoSource:
 
 
 class SourceFrame(NamedTuple):
-    """An upright RGB image in source pixels."""
-
     frame_index: int
     timestamp_s: float  # since a file's start, or Unix time for a live source
     source_time_s: float  # on the source's own time axis, which no network delay changes
-    image: Pixels
-    letterbox: Letterbox
+    picture: Picture
     is_repeated: bool = False  # an earlier connection or segment has delivered it; this derives from pixels
     fps: float = 0  # the present rate of a live source's schedule
     arrived_at_s: float = math.inf  # of a live frame's first byte, on `time.monotonic`
     assignment: SlotAssignment | None = None  # of a live frame
-    picture: Picture | None = None  # the decoder's output, from which `image` derives
+
+    @property
+    def letterbox(self) -> Letterbox:
+        return self.picture.letterbox
+
+    @property
+    def image(self) -> Pixels:
+        """The upright RGB image in source pixels, which each access converts again."""
+        return self.picture.to_rgb()
 
 
 class VideoProperties(NamedTuple):

@@ -53,15 +53,15 @@ def check_video_path(path: Path) -> None:
 @contextlib.asynccontextmanager
 async def start_annotator(
     path: Path, source: VideoSource, result_format: ResultFormat, *, fps: float
-) -> AsyncIterator[Callable[[DetectionResult, Pixels], None]]:
+) -> AsyncIterator[Callable[[DetectionResult, Pixels | None], None]]:
     """Yield a function that appends one frame. The end of the block waits until the video is complete."""
     problems = ProblemLog(_logger)
 
-    def add_frame(result: DetectionResult, image: Pixels) -> None:
-        if source.is_live and child.backlog_bytes > _MAX_BACKLOG_FRAME_COUNT * image.nbytes:
+    def add_frame(result: DetectionResult, image: Pixels | None) -> None:
+        if image is not None and child.backlog_bytes > _MAX_BACKLOG_FRAME_COUNT * image.nbytes:
             problems.log_problem(f"{path}: the video omits frames, because its encoder is too slow")
         else:
-            child.send_message(_Annotation(result, image if source.is_live else None))
+            child.send_message(_Annotation(result, image))
 
     create_private_file(path)
     recording = None if source.is_live else source

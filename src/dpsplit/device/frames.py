@@ -5,7 +5,7 @@ import math
 import secrets
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -66,7 +66,7 @@ class Frame(NamedTuple):
     index: int  # type: ignore[assignment]
     timestamp_s: float  # on the source's own time axis
     captured_at_s: float  # on `time.monotonic`, when its first byte reached the board
-    pixels: NDArray[np.uint8]
+    pixels: Any  # a `CameraImage`; the link process must not import that type's kernels
     labels: NDArray[np.float32] | None = None
     has_source_time: bool = True  # if False, the time of the frame's slot replaces `timestamp_s` in the token bucket
     is_repeated: bool = False  # the source has delivered it before, so its release holds none of its cells

@@ -19,7 +19,7 @@ from dpsplit.camera.calibration import Calibration, build_calibration, load_cali
 from dpsplit.camera.video_schedule import FramePlan, count_absent_frames, plan_frames
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.common.tasks import run_concurrently, wait_with_timeout
-from dpsplit.detector.frames import INPUT_SCALE, Pixels
+from dpsplit.detector.frames import Pixels
 from dpsplit.device.annotated_video import check_video_path, start_annotator
 from dpsplit.device.camera_device import CameraDevice
 from dpsplit.device.frames import Camera, DetectionResult, Frame
@@ -158,7 +158,9 @@ class VideoPipeline:
         self._device: CameraDevice = self._build_device()
         self._frame_count = 0
         self._next_frame: video.SourceFrame | None = None  # the first one at a higher rate
-        self._awaited_frames: collections.deque[tuple[float, Pixels]] = collections.deque()  # timestamps and images
+        self._awaited_frames: collections.deque[tuple[float, Pixels | None]] = (
+            collections.deque()
+        )  # timestamps and images
         self._reader = ThreadPoolExecutor(1, "camera")
         self._stop = threading.Event()
         self._on_result = on_result
@@ -168,7 +170,7 @@ class VideoPipeline:
         self._writes: collections.deque[Future[None]] = collections.deque()
         self._result_lines: LineFile | None = None
         self._feed_lines: FeedLines | None = None
-        self._annotate_frame: Callable[[DetectionResult, Pixels], None] | None = None
+        self._annotate_frame: Callable[[DetectionResult, Pixels | None], None] | None = None
 
     async def run(self, link: LinkConnection | None = None) -> None:
         """Return when the source has ended, and every output is complete. Without a `link`, start a link process."""
@@ -264,17 +266,14 @@ class VideoPipeline:
             # The exit status is 1, so the service manager starts the device again, which then checks its masks.
             raise DpsplitError(f"{job.source} has changed its frame size; the device must start again")
         job.calibration.check_geometry(frame.letterbox)
-        pixels = frame.letterbox.resize_image(frame.image, INPUT_SCALE)
-        # Only a live source's annotated video needs the image at its full size.
-        self._awaited_frames.append(
-            (frame.timestamp_s, frame.image if job.video_path and job.source.is_live else pixels)
-        )
+        # A file's annotated video is decoded again.
+        self._awaited_frames.append((frame.timestamp_s, frame.image if job.video_path and job.source.is_live else None))
         self._device.submit_frame(
             Frame(
                 frame.frame_index,
                 frame.source_time_s,
                 min(frame.arrived_at_s, time.monotonic()),
-                pixels,
+                frame.picture.to_planar_image(),
                 is_repeated=frame.is_repeated,
                 assignment=frame.assignment,
             )
