@@ -1,9 +1,9 @@
 """The address of a video source, and the values that its readers return. No message names an RTSP address."""
 
+import dataclasses
 import math
 import re
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -33,10 +33,11 @@ class RecordingIdentity(NamedTuple):
     hidden_frame_count: int  # the stored frames that an edit list hides
 
 
-@dataclass(frozen=True, repr=False)
+@dataclasses.dataclass(frozen=True, repr=False)
 class VideoSource:
     kind: Literal["file", "rtsp", "v4l2"]
     address: str
+    camera_name: str = dataclasses.field(default="", kw_only=True)  # for messages, if a process runs several cameras
     capture_size: tuple[int, int] | None = None  # the width and height requested from a V4L2 driver
     identity: RecordingIdentity | None = None  # that a file must have while it is read
     history_path: Path | None = None  # stores an RTSP source's `FrameHistory`, or a file's `KeyframeOwners`
@@ -53,7 +54,9 @@ class VideoSource:
         return self.kind != "file"
 
     def __repr__(self) -> str:
-        return "the RTSP source" if self.kind == "rtsp" else self.address
+        if self.kind != "rtsp":
+            return self.address
+        return f"the RTSP source of {self.camera_name}" if self.camera_name else "the RTSP source"
 
 
 class SourceFrame(NamedTuple):

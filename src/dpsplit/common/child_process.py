@@ -176,17 +176,22 @@ def set_parent_death_signal(signal_number: int) -> None:
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal_number)
 
 
+def describe_failure(error: Exception) -> DpsplitError:
+    """Return what a parent may learn of `error`. Another library's message could quote frame data."""
+    if isinstance(error, DpsplitError):
+        return error
+    frame = traceback.extract_tb(error.__traceback__)[-1]
+    return DpsplitError(f"{type(error).__name__} at {frame.filename}:{frame.lineno}")
+
+
 def run_child() -> None:
     set_parent_death_signal(signal.SIGKILL)
     parent = ParentConnection(socket.socket(fileno=os.dup(sys.stdin.fileno())))
     for function, arguments in parent.read_messages():
         try:
             message = _Exit(function(parent, *arguments), None)
-        except DpsplitError as error:
-            message = _Exit(None, error)
-        except Exception as error:  # another library's message could quote frame data
-            frame = traceback.extract_tb(error.__traceback__)[-1]
-            message = _Exit(None, DpsplitError(f"{type(error).__name__} at {frame.filename}:{frame.lineno}"))
+        except Exception as error:
+            message = _Exit(None, describe_failure(error))
         parent.socket.setblocking(True)
         parent.send_message(message)
         for _ in parent.read_messages():  # closing with unread data would reset the connection before the result

@@ -18,7 +18,7 @@ import numpy as np
 
 from dpsplit.camera.video_schedule import SlotAssignment
 from dpsplit.common.errors import DpsplitError, InvalidInputError
-from dpsplit.common.tasks import wait_with_timeout
+from dpsplit.common.tasks import run_concurrently, wait_with_timeout
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.images import PlanarImage
@@ -55,8 +55,9 @@ _logger = logging.getLogger(__name__)
 
 
 class CameraDevice:
-    """Construct it in the event loop. Each submitted frame gives one call of `on_result` there, in order."""
+    """Any thread may construct it. Each submitted frame gives one call of `on_result` in the event loop, in order."""
 
+    _loop: asyncio.AbstractEventLoop
     _send_message: Callable[[object], None]
 
     def __init__(
@@ -66,6 +67,7 @@ class CameraDevice:
         on_result: Callable[[DetectionResult], None],
         *,
         edge_name: str | None = None,
+        log_prefix: str = "",
         on_feed_frame: Callable[[TrackedFrame], None] | None = None,
         on_late_release: Callable[[int, DeliverResult], None] | None = None,
     ) -> None:
@@ -77,7 +79,6 @@ class CameraDevice:
         self._camera = camera
         self._on_result = on_result
         self._on_feed_frame = on_feed_frame
-        self._loop = asyncio.get_running_loop()
         graphs = load_graphs(configuration.model.graph_directory)
         held, detector = load_first_model(runtime, lambda model: CameraDetector(graphs, model, camera.view))
         self._options = OpenCamera(
@@ -87,10 +88,12 @@ class CameraDevice:
             home_edge=configuration.get_endpoint(Role.EDGE, edge_name or edge_names[0]).name,
             held=held,
             reads_feed=on_feed_frame is not None,
+            log_prefix=log_prefix,
         )
-        self._work_s = _measure_work_s(CameraDetector(graphs, held.model, camera.view))
         is_live = camera.plan is None and not camera.awaits_results
-        self._processor = FrameProcessor(detector, NetworkPacer() if is_live else None)
+        frame_count = 1 if is_live else _BENCHMARK_FRAME_COUNT  # a live source needs only the kernels to be loaded
+        self._work_s = _measure_work_s(CameraDetector(graphs, held.model, camera.view), frame_count)
+        self._processor = FrameProcessor(detector, NetworkPacer() if is_live else None, log_prefix)
         self._model_work = ModelWork(self._processor, graphs, camera, lambda message: self._send_message(message))
         self._results = ResultQueue(
             self._deliver_result,
@@ -102,6 +105,7 @@ class CameraDevice:
         self._is_closed = asyncio.Event()
         self._has_result = asyncio.Event()
         self._refusal: DpsplitError | None = None
+        self._link_error: DpsplitError | None = None
         self._has_asked_accountant = self._has_accountant = self._has_ended = False
         # Of a live source:
         self._timing = LiveTiming()
@@ -115,14 +119,27 @@ class CameraDevice:
         self._slot_capture_s = self._message_at_s = self._result_at_s = -math.inf
 
     async def run_with_producer(self, link: LinkConnection, coroutine: Coroutine[Any, Any, object]) -> None:
-        """Run the device until `coroutine`, which submits the frames, ends."""
+        """Run the device until `coroutine`, which submits the frames, ends. Raise any error of its link."""
+
+        async def raise_link_error() -> None:
+            await self._is_closed.wait()
+            if self._link_error is not None:
+                raise self._link_error
+
+        async def run_producer() -> None:
+            await coroutine
+            self._send_message(link_messages.CloseCamera())
+            if not await wait_with_timeout(self._is_closed.wait(), _STOP_TIMEOUT_S):
+                self._close_link()
+
+        self._loop = asyncio.get_running_loop()
         with (
             contextlib.closing(coroutine),
             lock_device_key(self._runtime),
             link.open_camera(self._options, self._handle_message) as self._send_message,
         ):
             try:
-                await coroutine
+                await run_concurrently(run_producer(), raise_link_error())
             finally:
                 self._send_message(link_messages.CloseCamera())
                 await link.wait_for_event(self._is_closed, _STOP_TIMEOUT_S)
@@ -216,7 +233,7 @@ class CameraDevice:
             self._send_slots(assignment)
             self._results.unstarted_reason = Reason.TIMEOUT if self._timing.is_late else Reason.DEVICE_OVERLOADED
             if self._timing.is_camera_late:
-                self._problems.log_problem(f"{self._runtime.name}: {_describe_late_frames(assignment)}")
+                self._problems.log_problem(self._options.log_prefix + _describe_late_frames(assignment))
         self._results.add_frame(processed, has_slot=has_slot)
 
     def _deliver_result(self, result: DetectionResult) -> None:
@@ -248,6 +265,7 @@ class CameraDevice:
             case link_messages.GrantRenewed():
                 self._has_accountant = True
             case link_messages.CameraClosed():
+                self._link_error = message.error
                 self._close_link()
             case TrackedFrame() if self._on_feed_frame:
                 self._on_feed_frame(message)
@@ -255,7 +273,7 @@ class CameraDevice:
                 self._model_work.handle_message(message)
 
     def _handle_slot(self, slot: link_messages.SlotStarted) -> None:
-        self._timing.response_time_s = slot.response_time_s
+        self._timing.observe_responses(slot.response_times_s, self._results.timeout_s)
         if slot.frame_index is not None:
             self._slot_capture_s = slot.captured_at_s
         self._results.handle_slot(slot)
@@ -268,12 +286,12 @@ class CameraDevice:
         self._results.close_link()
 
 
-def _measure_work_s(detector: CameraDetector) -> float:
+def _measure_work_s(detector: CameraDetector, frame_count: int) -> float:
     """Return twice the time of a synthetic image, which shows the board's speed and load, and no frame's content."""
     letterbox = detector.view.letterbox
     image = PlanarImage.from_rgb(np.full((letterbox.source_height, letterbox.source_width, 3), 100, np.uint8))
     durations_s = []
-    for index in range(2 + _BENCHMARK_FRAME_COUNT):
+    for index in range(2 + frame_count):
         start_s = time.monotonic()
         observation = detector.observe_frame(image, timestamp_s=index / detector.view.fps)
         detector.draw_objects(observation)

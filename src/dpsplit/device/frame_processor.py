@@ -41,9 +41,10 @@ class FrameProcessor:
     With a `pacer`, frames skip the network while the CPU is too slow for all of them.
     """
 
-    def __init__(self, detector: CameraDetector, pacer: NetworkPacer | None = None) -> None:
+    def __init__(self, detector: CameraDetector, pacer: NetworkPacer | None = None, log_prefix: str = "") -> None:
         self.detector = detector
         self._pacer = pacer
+        self._log_prefix = log_prefix
         self._models: collections.deque[tuple[int, Model]] = collections.deque()  # with their first slots' numbers
         self._training_times_s: list[float] = []
         self.training_frames: list[TrainingFrame] = []
@@ -84,7 +85,7 @@ class FrameProcessor:
         if self._pacer.admit_frame(self._timestamp_s):
             observation = self.detector.observe_frame(frame.pixels, timestamp_s=self._timestamp_s)
         else:
-            self._problems.log_problem("the CPU is too slow to detect in every frame; some boxes follow earlier ones")
+            self._problems.log_problem(f"{self._log_prefix}the CPU is too slow to detect in every frame")
             observation = self.detector.shift_observation(frame.pixels, timestamp_s=self._timestamp_s)
         self._pacer.record_work(other_cpu_s + time.monotonic() - start_s)
         self._thread_time_s = time.thread_time()

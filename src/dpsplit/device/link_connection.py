@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import sys
 import time
 from collections.abc import Callable, Coroutine, Iterator
 from typing import Any
@@ -12,6 +13,7 @@ from dpsplit.common.child_process import ChildProcess, start_child
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.device.link_process import OpenCamera, run_link
+from dpsplit.device.priority import THREAD_SWITCH_INTERVAL_S, prioritize_results
 
 _LINK_TIMEOUT_S = 60
 
@@ -70,16 +72,23 @@ class LinkConnection:
         raise DpsplitError(f"the device's link process has not answered for {_LINK_TIMEOUT_S} s")
 
 
-async def run_with_link(function: Callable[[LinkConnection], Coroutine[Any, Any, object]]) -> None:
-    """Run `function` beside a link process. If that process ends or hangs, cancel it and raise DpsplitError."""
+async def run_with_link(
+    function: Callable[[LinkConnection], Coroutine[Any, Any, object]], *, is_live: bool = True
+) -> None:
+    """Run `function` beside a link process. If that process ends or hangs, cancel it and raise DpsplitError.
+
+    With `is_live`, this thread precedes the threads that detect, so that they delay neither cells nor results.
+    """
 
     async def run_function() -> None:
         try:
-            await function(link)
+            with prioritize_results() if is_live else contextlib.nullcontext():
+                await function(link)
         finally:
             for task in link.tasks:
                 task.cancel()
 
+    sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
     async with start_child(run_link, _logger.getEffectiveLevel()) as child:
         link = LinkConnection(child)
         await run_concurrently(run_function(), *(asyncio.wait_for(asyncio.shield(task), None) for task in link.tasks))

@@ -40,6 +40,7 @@ class SlotTiming(Struct, frozen=True):
     slot_time_s: float  # on the source's time axis
     captured_at_s: float  # of a frame with that timestamp
     wait_s: float  # from the capture to the time at which the link reads the cells
+    max_wait_s: float  # with a longer one, replies would be late
 
 
 class FrameDetected(Struct, frozen=True):
@@ -61,7 +62,7 @@ class SlotStarted(Struct, frozen=True):
     model_digest: bytes
     frame_index: int | None  # of the frame that was there for the slot
     is_missed: bool  # the slot has a release, which holds no frame's cells
-    response_time_s: float  # from recent slots to their replies
+    response_times_s: tuple[float, ...]  # from a slot to its reply, for the replies since the previous message
 
 
 class RequestFrames(Struct, frozen=True):
@@ -80,6 +81,8 @@ class CloseCamera(Struct, frozen=True):
 
 class CameraClosed(Struct, frozen=True):
     """The link's last message to a camera."""
+
+    error: DpsplitError | None
 
 
 class RenewGrant(Struct, frozen=True):

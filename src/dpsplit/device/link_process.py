@@ -6,18 +6,18 @@ own schedule, and its writes never block.
 
 import asyncio
 import contextlib
+import contextvars
 import functools
 import gc
 import heapq
 import logging
-import os
 import sys
 import threading
 import time
 from dataclasses import dataclass
 
 from dpsplit.clients.feed_client import FeedReader
-from dpsplit.common.child_process import ParentConnection, pack_message
+from dpsplit.common.child_process import ParentConnection, describe_failure, pack_message
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.tasks import run_concurrently, wait_with_timeout
 from dpsplit.configuration.deployment import Configuration
@@ -25,16 +25,12 @@ from dpsplit.device import link_messages
 from dpsplit.device.frames import Camera
 from dpsplit.device.jitter_selector import MAX_WAKE_DELAY_S, JitterSelector
 from dpsplit.device.models import HeldModel
+from dpsplit.device.priority import LINK_PRIORITY, THREAD_SWITCH_INTERVAL_S, request_real_time_priority
 from dpsplit.device.slot_runner import LinkPort, SlotRunner, build_schedule
 from dpsplit.privacy.levels import LEVEL_COSTS
 from dpsplit.privacy.release import create_release
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime
-
-# With the value 0, the link does not ask for real-time priority. That shows how it runs where none can be granted.
-REAL_TIME_VARIABLE = "DPSPLIT_REAL_TIME"
-# A thread keeps the interpreter for this long while another one waits for it.
-THREAD_SWITCH_INTERVAL_S = 0.0005
 
 _POLL_INTERVAL_S = 0.02  # while a message can start a slot
 _ALIVE_INTERVAL_S = 0.5  # between two messages that only show that the link runs
@@ -45,6 +41,9 @@ _REAL_TIME_WAKE_DELAY_S = 0.0005
 _QUIET_INTERVAL_S = 0.008
 _TIMER_MARGIN_S = 0.0001  # orders a timer after the driver's timer for the same time
 _MAX_FEED_START_DELAY_S = 5.0
+
+# Names the camera in the log records of its tasks and timers, if the process runs several.
+_log_prefix = contextvars.ContextVar("log_prefix", default="")
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -57,17 +56,7 @@ class OpenCamera:
     home_edge: str
     held: HeldModel
     reads_feed: bool
-
-
-def request_real_time_priority() -> bool:
-    """Return whether the calling thread has it. The threads and processes that it starts do not."""
-    if os.environ.get(REAL_TIME_VARIABLE) == "0":
-        return False
-    try:
-        os.sched_setscheduler(0, os.SCHED_FIFO | os.SCHED_RESET_ON_FORK, os.sched_param(1))
-    except PermissionError:
-        return False
-    return True
+    log_prefix: str
 
 
 def run_link(parent: ParentConnection, log_level: int) -> None:
@@ -78,7 +67,7 @@ def run_link(parent: ParentConnection, log_level: int) -> None:
         await _LinkProcess(parent, writer, noise_allowance_s=wake_delay_s + _NOISE_TIME_S).run()
 
     sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
-    is_real_time = request_real_time_priority()
+    is_real_time = request_real_time_priority(LINK_PRIORITY)
     wake_delay_s = _REAL_TIME_WAKE_DELAY_S if is_real_time else MAX_WAKE_DELAY_S
     with asyncio.Runner(loop_factory=lambda: asyncio.SelectorEventLoop(JitterSelector(wake_delay_s))) as runner:
         runner.run(run_process())
@@ -97,7 +86,8 @@ class _ParentWriter(logging.Handler):
         self.next_release_s = float("inf")  # of the next slot of any camera
 
     def emit(self, record: logging.LogRecord) -> None:
-        self.send_message(None, logging.LogRecord(record.name, record.levelno, "", 0, self.format(record), None, None))
+        text = _log_prefix.get() + self.format(record)
+        self.send_message(None, logging.LogRecord(record.name, record.levelno, "", 0, text, None, None))
 
     def send_message(self, camera_number: int | None, message: object) -> None:
         with self._backlog_lock:
@@ -161,11 +151,18 @@ class _LinkProcess:
     def _read_messages(self) -> None:
         for number, message in self._parent.read_messages(is_blocking=False):
             if type(message) is OpenCamera:
-                self._open_camera(number, message)
+                contextvars.Context().run(self._open_camera, number, message)
             elif number in self._runners:
                 self._runners[number].handle_message(message)
 
     def _open_camera(self, number: int, options: OpenCamera) -> None:
+        _log_prefix.set(options.log_prefix)
+        try:
+            self._start_camera(number, options)
+        except DpsplitError as error:
+            self._send_message(number, link_messages.CameraClosed(error))
+
+    def _start_camera(self, number: int, options: OpenCamera) -> None:
         create_release(None, cost=LEVEL_COSTS[0], layout=options.held.model.spec.layout)  # a first call is slow
         runtime = Runtime(options.configuration, Role.DEVICE, options.device_id)
         port = LinkPort(
@@ -210,10 +207,14 @@ class _LinkProcess:
         tasks = [asyncio.create_task(run_driver()), asyncio.create_task(report_online_state())]
         if feed:
             tasks.append(asyncio.create_task(feed.run(send_message)))
+        failure = None
         try:
             await run_concurrently(run_slots(), *(asyncio.wait_for(task, None) for task in tasks))
             await runner.driver.close_incarnation()
+        except Exception as error:  # it ends this camera only
+            failure = describe_failure(error)
         finally:
             del self._runners[number]
+            runner.handle_message(link_messages.CloseCamera())
             await runtime.client.close()
-        send_message(link_messages.CameraClosed())
+        send_message(link_messages.CameraClosed(failure))

@@ -6,6 +6,7 @@ so it reaches the schedule only through the mechanism.
 
 import collections
 import math
+from collections.abc import Iterable
 
 from dpsplit.camera.video_schedule import SlotAssignment
 from dpsplit.device.link_messages import PlanSlots, SlotTiming
@@ -15,7 +16,8 @@ _ANCHOR_STEP_S = 0.02  # an arrival time reaches the link without noise only in 
 _WINDOW_COUNT = 300  # frames
 _UNCOVERED_COUNT = 1  # of the window's frames that a timely wait could cover, this many may miss their slots
 _MARGIN_S = 0.002
-_RESPONSE_MARGIN_S = 0.003  # for replies that take longer than the mean
+_RESPONSE_WINDOW_COUNT = 60
+_RESPONSE_FRACTION = 0.95  # of the recent replies, which the wait leaves time for
 # Behind a short round trip, the wait grows by half of the time that exceeds the first value, up to the second.
 _MIN_SPARE_S = 0.04
 _MAX_EXTRA_WAIT_S = 0.025
@@ -39,7 +41,8 @@ class LiveTiming:
         self._delays_s: collections.deque[float] = collections.deque(maxlen=_WINDOW_COUNT)
         self._frame_count = 0
         self._planned_number = -1
-        self.response_time_s = 0.0  # from a slot to its reply
+        self._response_times_s: collections.deque[float] = collections.deque([0], _RESPONSE_WINDOW_COUNT)
+        self._timeout_s = self._max_wait_s = REPLY_TIMEOUT_S
         self._wait_s = 0.0
         self.is_late = False  # the wait is too long for the deadline
         self.is_camera_late = False  # and the frames' delays take more of it than the replies do
@@ -52,20 +55,29 @@ class LiveTiming:
         self._planned_number = slots[-1].number
         return PlanSlots(slots, math.ceil(assignment.offset_s / _ANCHOR_STEP_S) * _ANCHOR_STEP_S)
 
+    def observe_responses(self, response_times_s: Iterable[float], timeout_s: float) -> None:
+        """Take times from a slot to its reply, and the time from a capture to its local result."""
+        self._response_times_s.extend(response_times_s)
+        self._timeout_s = timeout_s
+
     def observe_frame(self, assignment: SlotAssignment, ready_at_s: float) -> SlotTiming | None:
         """Take the time at which a frame's cells are ready, and return the timing that the link should have."""
         if assignment.slot is None:
             return None
         captured_at_s = assignment.slot.time_s + assignment.offset_s
         self._update_wait(ready_at_s - captured_at_s)
-        return SlotTiming(assignment.slot.time_s, captured_at_s, self._wait_s)
+        return SlotTiming(
+            assignment.slot.time_s, captured_at_s, self._wait_s, math.inf if self.is_late else self._max_wait_s
+        )
 
     def _update_wait(self, delay_s: float) -> None:
         self._delays_s.append(delay_s)
         self._frame_count += 1
         if self._frame_count % _UPDATE_INTERVAL_COUNT != 1 and delay_s + _MARGIN_S <= self._wait_s:
             return
-        max_wait_s = REPLY_TIMEOUT_S - _RESPONSE_MARGIN_S - self.response_time_s
+        response_times_s = sorted(self._response_times_s)
+        max_wait_s = self._timeout_s - response_times_s[int(_RESPONSE_FRACTION * len(response_times_s))]
+        self._max_wait_s = max_wait_s
         delays_s = list(self._delays_s)
         recent_delays_s = delays_s[-_RECENT_COUNT:]
         timely_delays_s = sorted(each for each in delays_s if each <= max_wait_s)

@@ -18,10 +18,10 @@ from dpsplit.device.driver import CallAt, Cancellable
 from dpsplit.device.frame_processor import ProcessedFrame
 from dpsplit.device.frames import DetectionResult, Reason
 from dpsplit.device.link_messages import SlotStarted
-from dpsplit.device.offload_queue import REPLY_TIMEOUT_S
 from dpsplit.device.transitions import DeliverResult
 from dpsplit.protocol.datagrams import DEADLINE_MS
 
+_OUTPUT_TIME_S = 0.002  # from the expiry of a frame's timer to its result
 # The local result starts earlier by this multiple of the longest recent delay of a timer, up to the maximum.
 _TIMER_DELAY_FACTOR = 1.5
 _MAX_ADVANCE_S = 0.012
@@ -72,12 +72,17 @@ class ResultQueue:
         self._versions: dict[bytes, int | None] = {}  # by the models' digests
         self._link_reason: Reason | None = Reason.STARTING  # why the latest slots have no release
         self._is_link_closed = False
-        self._advance_s = 0.0
+        self._advance_s = _MAX_ADVANCE_S / 4
         self.expired_at_s = 0.0  # when the timer last expired
 
     @property
     def has_pending_frames(self) -> bool:
         return bool(self._pending)
+
+    @property
+    def timeout_s(self) -> float:
+        """From a capture to its local result, unless a reply comes first."""
+        return DEADLINE_MS / 1000 - _OUTPUT_TIME_S - self._advance_s
 
     def add_frame(self, processed: ProcessedFrame, *, has_slot: bool = True) -> None:
         pending = _PendingFrame(processed, processed.frame.captured_at_s if self._has_capture_times else math.inf)
@@ -121,7 +126,7 @@ class ResultQueue:
         """The timer is not cancelled when its frame gets a reply, since each expiry measures the board's delays."""
         if not (self._has_timer and self._pending):
             return
-        timer_s = min(pending.captured_at_s for pending in self._pending) + REPLY_TIMEOUT_S - self._advance_s
+        timer_s = min(pending.captured_at_s for pending in self._pending) + self.timeout_s
         if timer_s < self._timer_s:
             if self._timer is not None:
                 self._timer.cancel()
@@ -135,7 +140,7 @@ class ResultQueue:
         decayed_s = self._advance_s * 0.5 ** ((now_s - self.expired_at_s) / _ADVANCE_HALF_LIFE_S)
         is_due = False
         for pending in reversed(self._pending):  # reordered frames are captured out of order
-            is_due |= pending.captured_at_s + REPLY_TIMEOUT_S - self._advance_s <= now_s
+            is_due |= pending.captured_at_s + self.timeout_s <= now_s
             if is_due and pending.outcome is None:
                 self._decide_locally(pending)
         self._deliver_results()

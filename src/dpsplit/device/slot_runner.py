@@ -1,6 +1,7 @@
 """Runs one camera's slots in the link: it reads the cells that are there, and gives them to the driver."""
 
 import asyncio
+import contextvars
 import math
 import time
 from collections.abc import Callable
@@ -11,7 +12,6 @@ from dpsplit.device.driver import CallAt, Cancellable, Driver
 from dpsplit.device.frames import Camera, Reason
 from dpsplit.device.mailbox import FrameMailbox, can_carry_request
 from dpsplit.device.models import HeldModel
-from dpsplit.device.offload_queue import REPLY_TIMEOUT_S
 from dpsplit.device.slot_schedules import (
     FILE_LOOKAHEAD_COUNT,
     CallSlots,
@@ -29,7 +29,6 @@ _CAPACITY_POLL_INTERVAL_S = 0.02
 _MAX_CAPACITY_WAIT_S = 10.0  # of a recording, for an obstacle to offloading to pass
 _MAX_SERVICE_START_DELAY_S = 2.0
 _TRANSIENT_REASONS = (Reason.STARTING, Reason.EDGE_UNREACHABLE, Reason.BUDGET_UNAVAILABLE)
-_RESPONSE_SMOOTHING_FACTOR = 1 / 16
 
 
 class LinkPort(NamedTuple):
@@ -86,11 +85,13 @@ class SlotRunner:
         self._file_start: link_messages.StartFile | None = None
         self._capacity_timeout_s = _MAX_CAPACITY_WAIT_S if camera.is_recording else _MAX_SERVICE_START_DELAY_S
         self._capacity_timeout_at_s = math.inf
-        self._response_time_s = 0.0
+        self._response_times_s: list[float] = []
         self._read_times_s: dict[int, float] = {}  # of the slots that await their outcome, by number
         self._held_outcomes: list[DeliverResult] | None = None  # a list while a slot starts
         self._has_progress = asyncio.Event()  # set by each slot and each outcome
         self._is_stopped = False
+        self._failure: Exception | None = None
+        self._context = contextvars.copy_context()  # of the timers, whichever camera's slot reads the message
         self.last_served_release: tuple[int, int] | None = None  # the incarnation and the sequence
 
     @property
@@ -127,6 +128,8 @@ class SlotRunner:
         while self._machine.has_pending_slots or not (
             self._is_stopped or (isinstance(schedule, FileSlots) and schedule.is_finished)
         ):
+            if self._failure is not None:
+                raise self._failure
             await self._wait_for_progress()
 
     async def _wait_for_progress(self) -> None:
@@ -154,6 +157,14 @@ class SlotRunner:
         self._timer = self._call_at(timer_s, self._expire_timer) if timer_s < math.inf else None
 
     def _expire_timer(self) -> None:
+        try:
+            self._context.run(self._run_due_slot)
+        except Exception as error:
+            self._failure = error
+            self._has_progress.set()
+            raise
+
+    def _run_due_slot(self) -> None:
         timer_s = self.timer_s
         self._port.read_messages()
         if self.timer_s != timer_s:  # a message has changed the schedule
@@ -218,9 +229,10 @@ class SlotRunner:
                 self._machine.model.digest,
                 mailbox.frame.frame_index if mailbox.frame else None,
                 mailbox.is_missed,
-                self._response_time_s,
+                tuple(self._response_times_s),
             )
         )
+        self._response_times_s.clear()
         self._has_progress.set()
         for outcome in held_outcomes:
             self._forward_message(outcome)
@@ -247,11 +259,10 @@ class SlotRunner:
             self._observe_outcome(message, time.monotonic())
 
     def _observe_outcome(self, outcome: DeliverResult, now_s: float) -> None:
-        response_time_s = min(now_s - self._read_times_s.pop(outcome.frame_index, now_s), REPLY_TIMEOUT_S)
+        response_time_s = now_s - self._read_times_s.pop(outcome.frame_index, now_s)
         if outcome.reason is None and outcome.sequence is not None:
             self.last_served_release = outcome.incarnation, outcome.sequence
-            weight = _RESPONSE_SMOOTHING_FACTOR if self._response_time_s else 1
-            self._response_time_s += weight * (response_time_s - self._response_time_s)
+            self._response_times_s.append(response_time_s)
         if isinstance(self._schedule, CallSlots):
             self._port.read_messages()
             if not self._schedule.follow_outcome(now_s):

@@ -139,8 +139,15 @@ class LiveSlots(SlotSchedule):
             return min(range(len(_CAPTURE_SHIFTS_S)), key=lambda index: abs(_CAPTURE_SHIFTS_S[index] - error_s))
         target_s = min(max(timing.wait_s + error_s, MIN_WAIT_S), MAX_WAIT_S)
         small_factor, _, large_factor, _ = _WAIT_FACTORS
-        if target_s > self.wait_s:
-            factor = large_factor if target_s > self.wait_s * small_factor**2 else small_factor
+        max_wait_s = timing.max_wait_s + error_s
+        if self.wait_s > max_wait_s > MIN_WAIT_S:
+            factor = 1 / (large_factor if self.wait_s > max_wait_s * small_factor**3 else small_factor)
+        elif target_s > self.wait_s and self.wait_s * small_factor <= max_wait_s:
+            factor = (
+                large_factor
+                if min(target_s * small_factor**2, max_wait_s) > self.wait_s * large_factor
+                else small_factor
+            )
         elif target_s + _MIN_SPARE_WAIT_S < self.wait_s / small_factor:
             factor = 1 / (large_factor if target_s < self.wait_s / large_factor else small_factor)
         else:

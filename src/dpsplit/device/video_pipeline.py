@@ -7,10 +7,9 @@ import ctypes
 import dataclasses
 import functools
 import logging
-import sys
 import threading
 import time
-from collections.abc import AsyncIterator, Callable, Generator, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Generator, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
@@ -18,13 +17,13 @@ from dpsplit.camera import video
 from dpsplit.camera.calibration import Calibration, build_calibration, load_calibration
 from dpsplit.camera.video_schedule import FramePlan, count_absent_frames, plan_frames
 from dpsplit.common.errors import DpsplitError, InvalidInputError
-from dpsplit.common.tasks import run_concurrently, wait_with_timeout
+from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.detector.frames import Pixels
 from dpsplit.device.annotated_video import check_video_path, start_annotator
 from dpsplit.device.camera_device import CameraDevice
 from dpsplit.device.frames import Camera, DetectionResult, Frame
 from dpsplit.device.link_connection import LinkConnection, run_with_link
-from dpsplit.device.link_process import THREAD_SWITCH_INTERVAL_S
+from dpsplit.device.priority import request_result_priority
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.device.result_files import FeedLines, LineFile
 from dpsplit.device.results import ResultFormat
@@ -114,7 +113,7 @@ class VideoJob:
 
 
 class VideoPipeline:
-    """`on_result` is called in the event loop, once for each frame, in order."""
+    """Any thread may construct it. `on_result` is called in the event loop, once for each frame, in order."""
 
     def __init__(
         self, runtime: Runtime, job: VideoJob, on_result: Callable[[DetectionResult], None], *, warp_secret: bytes
@@ -166,7 +165,7 @@ class VideoPipeline:
         self._on_result = on_result
         self._format = ResultFormat(runtime.name, camera.view.letterbox, job.min_score)
         self._problems = ProblemLog(_logger)
-        self._writer = ThreadPoolExecutor(1, "output")
+        self._writer = ThreadPoolExecutor(1, "output", request_result_priority if source.is_live else None)
         self._writes: collections.deque[Future[None]] = collections.deque()
         self._result_lines: LineFile | None = None
         self._feed_lines: FeedLines | None = None
@@ -182,10 +181,9 @@ class VideoPipeline:
             await self._produce_frames(frames)
 
         if link is None:
-            await run_with_link(self.run)
+            await run_with_link(self.run, is_live=self._job.source.is_live)
             return
         _retain_freed_memory()
-        sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
         job = self._job
         frames = job.read_frames(self._fps if job.source.is_live else job.max_fps, self._stop)
         async with contextlib.AsyncExitStack() as stack:
@@ -195,7 +193,7 @@ class VideoPipeline:
             while self._next_frame:
                 # A run's limits, grants and sessions are sized for one rate, so a higher rate needs a new run.
                 self._fps = self._next_frame.fps
-                self._device = self._build_device()
+                self._device = await asyncio.to_thread(self._build_device)
                 await self._device.run_with_producer(link, self._produce_frames(frames))
         for write in list(self._writes):
             write.result()
@@ -207,6 +205,7 @@ class VideoPipeline:
             self._queue_result,
             edge_name=self._job.edge_name,
             on_feed_frame=self._queue_feed_frame if self._job.feed_path else None,
+            log_prefix=f"{self._runtime.name}: " if self._job.source.camera_name else "",
             on_late_release=self._queue_late_release,
         )
 
@@ -306,8 +305,3 @@ class VideoPipeline:
             self._result_lines.write_result(self._format.convert_result(result, timestamp_s))
         if self._feed_lines:
             self._feed_lines.add_result(result)
-
-
-async def run_pipelines(pipelines: Sequence[VideoPipeline]) -> None:
-    """Run several cameras in this process and one link process. The first error ends them all."""
-    await run_with_link(lambda link: run_concurrently(*(pipeline.run(link) for pipeline in pipelines)))
