@@ -47,7 +47,7 @@ class VideoSource:
     has_min_interval: bool = False  # see `LiveSchedule`
     may_loop: bool = True  # if False, a file's segment is repeated also under new timestamps
     on_backlog: Callable[[SlotAssignment], object] | None = None  # called in the reading thread, before it reconnects
-    can_raise_rate: Callable[[], bool] = lambda: True  # see `LiveSchedule`
+    can_raise_rate: Callable[[], bool] | None = None  # see `LiveSchedule`
 
     @property
     def is_live(self) -> bool:

@@ -346,7 +346,7 @@ class LiveSchedule:
         max_fps: float = 0,
         *,
         has_min_interval: bool = False,
-        can_raise_rate: Callable[[], bool] = lambda: True,
+        can_raise_rate: Callable[[], bool] | None = None,
     ) -> None:
         self.fps = fps
         self._max_fps = max_fps
@@ -430,7 +430,7 @@ class LiveSchedule:
 
     def _follow_rate(self, time_s: float) -> None:
         """Take the rate of the second of two faster windows, since the first may hold the change."""
-        if self._faster_fps is not None and self._can_raise_rate():
+        if self._faster_fps is not None and (self._can_raise_rate is None or self._can_raise_rate()):
             self.fps = self._faster_fps
             self._plan.period_s = 1 / self.fps
             self._faster_fps = None

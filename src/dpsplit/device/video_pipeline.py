@@ -137,8 +137,6 @@ class VideoPipeline:
             may_loop=job.is_service,  # it plays a file as a camera
             # A token bucket of one cap cannot pay for a frame that follows its predecessor within a period.
             has_min_interval=runtime.configuration.privacy.build_profile().burst_frame_count <= 1,
-            on_backlog=lambda assignment: self._device.plan_slots(assignment),
-            can_raise_rate=lambda: self._device.poll_accountant(),
         )
         job = dataclasses.replace(job, source=source)
         self._camera = camera = Camera(
@@ -185,7 +183,14 @@ class VideoPipeline:
             return
         _retain_freed_memory()
         job = self._job
-        frames = job.read_frames(self._fps if job.source.is_live else job.max_fps, self._stop)
+        source = dataclasses.replace(
+            job.source,
+            on_backlog=lambda assignment: self._device.plan_slots(assignment),
+            can_raise_rate=lambda: self._device.poll_accountant(),
+        )
+        frames = dataclasses.replace(job, source=source).read_frames(
+            self._fps if job.source.is_live else job.max_fps, self._stop
+        )
         async with contextlib.AsyncExitStack() as stack:
             stack.callback(self._reader.shutdown, wait=False)
             stack.callback(self._reader.submit, frames.close)
