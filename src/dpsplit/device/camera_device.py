@@ -52,6 +52,8 @@ _MIN_CALL_LEAD_S = 0.025  # from a call of the Python interface to its slot
 _MAX_CALL_LEAD_S = 0.1
 
 _logger = logging.getLogger(__name__)
+# Cameras that start together would each miss the caches of graphs and sessions, and keep a copy.
+_load_lock = threading.Lock()
 
 
 class CameraDevice:
@@ -79,8 +81,9 @@ class CameraDevice:
         self._camera = camera
         self._on_result = on_result
         self._on_feed_frame = on_feed_frame
-        graphs = load_graphs(configuration.model.graph_directory)
-        held, detector = load_first_model(runtime, lambda model: CameraDetector(graphs, model, camera.view))
+        with _load_lock:
+            graphs = load_graphs(configuration.model.graph_directory)
+            held, detector = load_first_model(runtime, lambda model: CameraDetector(graphs, model, camera.view))
         self._options = OpenCamera(
             configuration=configuration,
             device_id=runtime.name,

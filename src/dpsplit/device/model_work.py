@@ -30,6 +30,8 @@ UpdateRunner = Callable[
 _NICENESS = 10  # on Linux it belongs to one thread, so the frames' thread keeps its priority
 
 _logger = logging.getLogger(__name__)
+# One thread serves all cameras, so that the later ones find the first one's session.
+_model_loader = ThreadPoolExecutor(1, "models", os.nice, (_NICENESS,))
 
 
 async def _compute_update_in_child(
@@ -80,9 +82,7 @@ class ModelWork:
         task.add_done_callback(self.tasks.discard)
 
     async def _check_model(self, model: Model) -> None:
-        executor = ThreadPoolExecutor(1, initializer=os.nice, initargs=(_NICENESS,))
-        preparation = executor.submit(self._processor.detector.prepare_model, model)
-        executor.shutdown(wait=False)
+        preparation = _model_loader.submit(self._processor.detector.prepare_model, model)
         try:
             await asyncio.wrap_future(preparation)
         except DpsplitError as error:

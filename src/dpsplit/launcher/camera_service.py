@@ -1,6 +1,7 @@
 """Runs several enrolled cameras in one process, and starts each one again by itself after a failure."""
 
 import asyncio
+import dataclasses
 import gc
 import logging
 import threading
@@ -54,7 +55,7 @@ async def _supervise_camera(camera: ServedCamera, link: LinkConnection) -> bool:
         try:
             job = await _wait_for_job(camera)
             async with open_device_runtime(camera.configuration_path, name) as (runtime, warp_secret):
-                pipeline = VideoPipeline(runtime, job, lambda result: None, warp_secret=warp_secret)
+                pipeline = await asyncio.to_thread(VideoPipeline, runtime, job, lambda _: None, warp_secret=warp_secret)
                 gc.freeze()  # a full collection of the imported modules' objects would delay every camera
                 await pipeline.run(link)
             return True
@@ -73,7 +74,7 @@ async def _supervise_camera(camera: ServedCamera, link: LinkConnection) -> bool:
 async def _wait_for_job(camera: ServedCamera) -> VideoJob:
     """Probe the source until it answers. A refused password is tried again too, since the other cameras go on."""
     settings = camera.settings
-    source = parse_source(settings.source)
+    source = dataclasses.replace(parse_source(settings.source), camera_name=settings.name)
     backoff = ReconnectionBackoff()
     while True:
         try:
