@@ -2,7 +2,7 @@
 
 `dpsplit serve device` reads H.264 at 15 frames/s from GStreamer's RTSP server, and offloads to real servers. Training
 is off. Both of its processes share one core, and the servers get the others. `--core-fraction` stops both whenever they
-have used that share of a 100 ms period, as a CPU quota does.
+have used that share of a period, as a CPU quota does.
 """
 
 import argparse
@@ -12,13 +12,16 @@ import json
 import os
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
-from dpsplit.detector.frames import INPUT_SCALE, Letterbox
+from dpsplit.camera.picture import PictureBuilder
+from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
-from dpsplit.detector.network import Network
+from dpsplit.detector.view import CameraView
 from dpsplit.launcher.device_runtime import open_device_runtime
+from dpsplit.privacy.emission import encode_objects
 from dpsplit.protocol.datagrams import DEADLINE_MS
 
 import av
@@ -27,7 +30,7 @@ from tests.support.command import read_results, start_command, wait_for_text
 from tests.support.video import RtspServer, run_ffmpeg
 
 FPS = 15
-QUOTA_PERIOD_S = 0.1
+STAGE_FRAME_COUNT = 5 * FPS
 CORES = sorted(os.sched_getaffinity(0))
 
 
@@ -36,13 +39,13 @@ def read_cpu_seconds(processes: list[psutil.Process]) -> list[float]:
     return [time.clock_gettime(~process.pid << 3 | 2) for process in processes]
 
 
-def enforce_quota(processes: list[psutil.Process], core_fraction: float, duration_s: float) -> None:
+def enforce_quota(processes: list[psutil.Process], core_fraction: float, period_s: float, duration_s: float) -> None:
     start_s, limit_s = time.monotonic(), sum(read_cpu_seconds(processes))
-    for index in range(1, 1 + round(duration_s / QUOTA_PERIOD_S)):
-        limit_s = min(limit_s, sum(read_cpu_seconds(processes))) + core_fraction * QUOTA_PERIOD_S
-        while (remaining_s := start_s + index * QUOTA_PERIOD_S - time.monotonic()) > 0:
+    for index in range(1, 1 + round(duration_s / period_s)):
+        limit_s = min(limit_s, sum(read_cpu_seconds(processes))) + core_fraction * period_s
+        while (remaining_s := start_s + index * period_s - time.monotonic()) > 0:
             if sum(read_cpu_seconds(processes)) < limit_s:
-                time.sleep(0.001)
+                time.sleep(period_s / 100)
                 continue
             for process in processes:
                 process.suspend()
@@ -54,23 +57,38 @@ def enforce_quota(processes: list[psutil.Process], core_fraction: float, duratio
 def measure_stages_ms(path: Path) -> dict[str, float]:
     """Decode and detect at the stream's rate, so that the caches are as cold as a camera's."""
     totals_s = collections.Counter()
+
+    def time_calls(name: str, function: Callable) -> Callable:
+        def call_function(*arguments: object) -> object:
+            start_s = time.thread_time()
+            result = function(*arguments)
+            totals_s[name] += time.thread_time() - start_s
+            return result
+
+        return call_function
+
+    def process_frame(frame: av.VideoFrame, index: int) -> None:
+        observation = detector.observe_frame(builder.build_picture(frame, 1).to_planar_image(), timestamp_s=index / FPS)
+        encode_objects(detector.draw_objects(observation), layout=detector.model.spec.layout, sequence=index)
+        detector.decode_result(observation, None)
+
     with av.open(path) as container:
-        letterbox = Letterbox(container.streams.video[0].width, container.streams.video[0].height)
-        network = Network(load_graphs(), load_packaged_model(), letterbox.content_size[1])
         frames = container.decode(video=0)
-        for index in range(5 * FPS):
+        builder = PictureBuilder(None)
+        first_frame = next(frames)
+        view = CameraView(
+            fps=FPS, warp_secret=os.urandom(32), letterbox=builder.build_picture(first_frame, 1).letterbox
+        )
+        detector = CameraDetector(load_graphs(), load_packaged_model(), view)
+        process_frame(first_frame, 0)  # builds the tables
+        network = detector.network
+        network.background.add_frame = time_calls("motion_input", network.background.add_frame)
+        network.detect_objects = time_calls("network", network.detect_objects)
+        for index in range(1, STAGE_FRAME_COUNT + 1):
             time.sleep(1 / FPS)
-            start_s = time.thread_time()
-            frame = next(frames)
-            totals_s["decoding"] += time.thread_time() - start_s
-            pixels = letterbox.resize_image(frame.to_ndarray(format="rgb24"), INPUT_SCALE)
-            start_s = time.thread_time()
-            inputs = network.observe_frame(pixels, index / FPS)
-            totals_s["motion_input"] += time.thread_time() - start_s
-            start_s = time.thread_time()
-            network.detect_objects(inputs)
-            totals_s["network"] += time.thread_time() - start_s
-    return {f"{name}_ms_per_frame": round(1000 * total_s / (5 * FPS), 2) for name, total_s in totals_s.items()}
+            time_calls("other_pixel_work", process_frame)(time_calls("decoding", next)(frames), index)
+    totals_s["other_pixel_work"] -= totals_s["motion_input"] + totals_s["network"]
+    return {f"{name}_ms_per_frame": round(1000 * total_s / STAGE_FRAME_COUNT, 2) for name, total_s in totals_s.items()}
 
 
 def measure_camera(directory: Path, url: str, arguments: argparse.Namespace) -> dict[str, object]:
@@ -82,7 +100,7 @@ def measure_camera(directory: Path, url: str, arguments: argparse.Namespace) -> 
         processes = [psutil.Process(process.pid), *psutil.Process(process.pid).children()]
         first_index, start_seconds = len(read_results(output_path)), read_cpu_seconds(processes)
         if arguments.core_fraction:
-            enforce_quota(processes, arguments.core_fraction, arguments.duration_s)
+            enforce_quota(processes, arguments.core_fraction, arguments.quota_period_ms / 1000, arguments.duration_s)
         else:
             time.sleep(arguments.duration_s)
         end_seconds, results = read_cpu_seconds(processes), read_results(output_path)[first_index:]
@@ -95,7 +113,7 @@ def measure_camera(directory: Path, url: str, arguments: argparse.Namespace) -> 
         "resident_mib": dict(zip(("camera_process", "link_process"), memory_mib, strict=True)),
         "fps": round(len(results) / arguments.duration_s, 2),
         "result_counts": collections.Counter(result["reason"] or "offloaded" for result in results),
-        "has_extrapolated": "extrapolated" in (directory / "device.log").read_text(),
+        "has_extrapolated": "too slow to detect in every frame" in (directory / "device.log").read_text(),
         "late_count": sum(result["latency_ms"] > DEADLINE_MS for result in results),
     }
 
@@ -119,6 +137,7 @@ def main() -> None:
     parser.add_argument("--size", default="640x360")
     parser.add_argument("--duration-s", type=float, default=60)
     parser.add_argument("--core-fraction", type=float)
+    parser.add_argument("--quota-period-ms", type=float, default=100)
     arguments = parser.parse_args()
     os.sched_setaffinity(0, CORES[:-1] or CORES)
     with tempfile.TemporaryDirectory() as directory:

@@ -5,11 +5,11 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
+from dpsplit.camera.picture import PictureBuilder
 from dpsplit.common.parallel import map_in_processes
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.frames import Letterbox
 from dpsplit.detector.graphs import load_graphs
-from dpsplit.detector.images import PlanarImage, get_yuv_color_space
 from dpsplit.detector.model import Model
 from dpsplit.detector.overlap import compute_iou
 from dpsplit.detector.sampling import CameraImage, FittedImage, fit_image
@@ -23,7 +23,6 @@ from dpsplit.scenes.street.scene import StreetScene
 from dpsplit.tracking.counting import TrackCounter
 from dpsplit.tracking.records import TrackedFrames
 
-import av
 import numba
 import numpy as np
 
@@ -75,18 +74,13 @@ def _observe_frames(
     ]
 
 
-def _convert_frame(frame: av.VideoFrame) -> PlanarImage:
-    if frame.format.name not in ("yuv420p", "yuvj420p"):
-        return PlanarImage.from_rgb(frame.to_ndarray(format="rgb24"))
-    planes = tuple(np.frombuffer(each, np.uint8).reshape(each.height, -1)[:, : each.width] for each in frame.planes)
-    return PlanarImage(planes, get_yuv_color_space(frame.colorspace, frame.color_range == 2))
-
-
 def load_real_footage(data_directory: Path, name: str) -> RealFootage:
-    camera, images = CAMERAS[name], []
+    camera = CAMERAS[name]
+    builder = PictureBuilder(None)
+    images = []
     for frame in real_cameras.read_frames(data_directory / camera.file_name, camera.frame_step):
         letterbox = Letterbox(frame.width, frame.height)
-        images.append(fit_image(_convert_frame(frame), letterbox))
+        images.append(fit_image(builder.build_picture(frame, 1).to_planar_image(), letterbox))
     fps = real_cameras.read_frame_rate(data_directory / camera.file_name) / camera.frame_step
     indexes, first_index = real_cameras.list_frame_indexes(name, len(images), fps)
     source_labels = real_cameras.load_labels(data_directory, name)
