@@ -106,7 +106,8 @@ async def test_device_releases_fewer_frames_to_an_overloaded_edge(cluster):
 
 @pytest.mark.parametrize("fault", ["stop", "partition"])
 async def test_device_fails_over_with_the_same_bytes_and_returns(tmp_path, monkeypatch, fault):
-    monkeypatch.setattr("dpsplit.device.edge_link._MIN_ABSENCE_S", 1)
+    monkeypatch.setattr("dpsplit.device.move_policy._MIN_AVOIDANCE_S", 1)
+    monkeypatch.setattr("dpsplit.edge.move_planner.RETURN_INTERVAL_S", 1)
     async with DetectionCluster(tmp_path, edge_count=2).run_servers() as cluster, cluster.run_device() as running:
         transmissions = running.network.transmissions
         await detect_until_served_by(running, "edge-0")
@@ -264,7 +265,10 @@ async def test_arbitrary_replies_cannot_stop_results_or_raise_the_cost(cluster):
 
 def test_failed_district_spreads_evenly_over_the_other_edges():
     edges = [EdgeEndpoint(name=f"edge-{index}", port=1) for index in range(5)]
-    rankings = [rank_edges(edges, device_id=f"camera-{index}", home_edge=edges[2]) for index in range(4000)]
+    rankings = [
+        rank_edges(edges, device_id=f"camera-{index}", preferred_keys=[datagrams.compute_edge_key("edge-2")])
+        for index in range(4000)
+    ]
     assert {ranking[0] for ranking in rankings} == {edges[2]}
     assert all(900 < sum(ranking[1] is edge for ranking in rankings) < 1100 for edge in edges if edge is not edges[2])
 
@@ -324,7 +328,8 @@ async def test_unexpected_exception_in_an_accountant_does_not_end_offloading(clu
 
 
 async def test_device_returns_to_its_home_edge_only_after_a_datagram_reply(tmp_path, monkeypatch, caplog):
-    monkeypatch.setattr("dpsplit.device.edge_link._RETURN_INTERVAL_S", 0.1)
+    monkeypatch.setattr("dpsplit.device.move_policy._MIN_AVOIDANCE_S", 0.1)
+    monkeypatch.setattr("dpsplit.edge.move_planner.RETURN_INTERVAL_S", 1)
     async with DetectionCluster(tmp_path, edge_count=2).run_servers() as cluster:
         runtime, blocked_tickets = await cluster.enroll_device(), []
         open_channel = runtime.network.open_channel
@@ -337,8 +342,8 @@ async def test_device_returns_to_its_home_edge_only_after_a_datagram_reply(tmp_p
         runtime.network.open_channel = block_home_port
         async with cluster.run_device(runtime) as running:
             await running.detect_until(lambda result: len(blocked_tickets) > 2 and result.source == "offloaded")
+            await running.detect_until(lambda result: f"UDP port {blocked_tickets[0].datagram_port}" in caplog.text)
             assert {name for name, *_ in running.network.transmissions} == {"edge-1"}
-            assert f"UDP port {blocked_tickets[0].datagram_port}" in caplog.text
             runtime.network.open_channel = open_channel
             await detect_until_served_by(running, "edge-0")
 

@@ -3,6 +3,7 @@
 import collections
 import itertools
 import math
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -15,7 +16,7 @@ from dpsplit.common.events import Event
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.device import state_machine, transitions
 from dpsplit.device.budget import FIRST_GRANT_S, STEADY_AGE_S
-from dpsplit.device.edge_session import MAX_UNSERVED_S
+from dpsplit.device.edge_trial import State
 from dpsplit.device.events import ReleaseCreated
 from dpsplit.device.frames import Reason
 from dpsplit.device.offload_queue import REPLY_TIMEOUT_S
@@ -29,6 +30,7 @@ from dpsplit.protocol.datagrams import (
     REPLY_STRUCT,
     REQUEST_STRUCT,
     TIMESTAMP_MODULUS,
+    EdgeState,
     Kind,
     ReplyHeader,
     RequestHeader,
@@ -63,7 +65,8 @@ class World:
     Both get the same payloads, since a later cost may depend on an earlier release.
     """
 
-    def __init__(self, *, is_recorded=False):
+    def __init__(self, *, is_recorded=False, rank=0.0):
+        self.rank = rank
         self.now_s, self.is_recorded = 1000.0, is_recorded
         self.incarnation = self.session_number = self.frame_limit = self.frame_index = 0
         self.granted_totals = collections.Counter()
@@ -71,9 +74,10 @@ class World:
         self.restart_process()
 
     def restart_process(self):
-        self.machine, self.twin = (
-            DeviceStateMachine(MODEL, LIMITS, is_recorded=self.is_recorded, now_s=self.now_s) for _ in range(2)
-        )
+        with mock.patch("random.random", return_value=self.rank):
+            self.machine, self.twin = (
+                DeviceStateMachine(MODEL, LIMITS, is_recorded=self.is_recorded, now_s=self.now_s) for _ in range(2)
+            )
         self.slots, self.outcomes, self.requests, self.actions = [], [], [], []
         self.releases, self.transmission_counts, self.answers = {}, collections.Counter(), set()
         self.lease_ends_at_s, self.session_numbers, self.counting_sessions = -math.inf, set(), {}
@@ -102,7 +106,7 @@ class World:
     def open_session(self, *, is_standby=False):
         self.session_number += 1
         self.session_numbers.add(self.session_number)
-        self.give_input(transitions.SessionOpened(self.session_number, is_standby))
+        self.give_input(transitions.SessionOpened(self.session_number, is_standby, self.session_number, 0.0))
 
     def capture_frame(self, *, age_s=0.0, is_encoded=True, **options):
         timestamp_s = self.frame_index / FPS if self.is_recorded else self.now_s
@@ -115,11 +119,11 @@ class World:
         self.frame_index += 1
         self.give_input(self.slots[-1])
 
-    def answer_request(self, request, status=Status.OK, body=b"\0"):
+    def answer_request(self, request, status=Status.OK, body=b"\0", **fields):
         session_number, header, _ = request
         if header.kind == Kind.RELEASE and status == Status.OK:
             self.answers.add((header.sequence, body))
-        reply = REPLY_STRUCT.pack(*ReplyHeader(header.kind, header.sequence, status, 0, 2**60, 1, 0))
+        reply = REPLY_STRUCT.pack(*ReplyHeader(header.kind, header.sequence, status, 0, 2**60, 1, 0, **fields))
         self.give_input(transitions.DatagramReceived(session_number, reply + body))
 
     def advance_clock(self, duration_s):
@@ -137,9 +141,9 @@ class World:
         """Answer each heartbeat, and each release with `status` unless that is None."""
         replies = collections.deque()
         for step in range(20 * count):
+            request_count = len(self.requests)
             if step % 20 == 0:
                 self.capture_frame(**options)
-            request_count = len(self.requests)
             self.advance_clock(1 / FPS / 20)
             replies.extend((self.now_s + round_trip_s, request) for request in self.requests[request_count:])
             while replies and replies[0][0] <= self.now_s:
@@ -240,10 +244,19 @@ class DeviceRules(RuleBasedStateMachine):
 
     @precondition(lambda self: self.world.requests)
     @rule(
-        age=st.integers(1, 6), status=st.sampled_from([Status.OK, Status.OK, Status.OVERLOADED, 255]), body=st.binary()
+        age=st.integers(1, 6),
+        status=st.sampled_from([Status.OK, Status.OK, Status.OVERLOADED, Status.UNVERIFIED_ADDRESS, 255]),
+        body=st.binary(),
+        edge_state=st.sampled_from([*EdgeState, 255]),
+        offered_key=st.integers(0, 3),
     )
-    def answer_any_request(self, age, status, body):
-        self.world.answer_request(self.world.requests[-age:][0], status, body)
+    def answer_any_request(self, age, status, body, edge_state, offered_key):
+        request = self.world.requests[-age:][0]
+        self.world.answer_request(request, status, body, edge_state=edge_state, offered_edge_key=offered_key)
+
+    @rule()
+    def report_fault(self):
+        self.world.give_input(transitions.EdgeFailed("a fault"))
 
     @rule(plaintext=st.binary(max_size=REPLY_STRUCT.size - 1))
     def receive_truncated_datagram(self, plaintext):
@@ -341,23 +354,14 @@ def test_every_frame_is_released_over_a_slow_link_and_the_edge_is_kept(round_tri
     world.run_frames(100, round_trip_s=round_trip_s)
     assert set(world.payloads) >= set(range(1, 100))
     assert world.outcomes[-1].reason == (None if round_trip_s < 0.12 else Reason.TIMEOUT)
-    assert not world.list_actions(transitions.LeaveEdge | transitions.CloseSession)
+    assert not world.list_actions(transitions.CloseSession) and world.machine.sessions.state is State.STEADY
 
 
-@pytest.mark.parametrize("status", [None, Status.UNKNOWN_MODEL, Status.NOT_COVERED, Status.MALFORMED])
-def test_edge_that_answers_heartbeats_but_serves_no_release_is_left(status):
+def test_announced_slot_replaces_the_timer_unless_it_fails_to_come():
     world = World().go_online()
-    world.run_frames(round(MAX_UNSERVED_S * FPS) - 1, status=status)
-    assert not world.list_actions(transitions.LeaveEdge)
-    world.run_frames(FPS - 4, status=status)
-    assert "served no release" in world.list_actions(transitions.LeaveEdge)[0].fault
-
-
-def test_silent_edge_is_closed_within_two_seconds():
-    world = World().go_online()
-    world.run_frames(8)
-    world.advance_clock(2)
-    assert not world.session_numbers
+    world.run_frames(3)
+    world.capture_frame(age_s=WAIT_S, next_slot_s=world.now_s + 0.01)
+    assert world.now_s + 0.4 < world.machine.timer_s < world.now_s + 1
 
 
 def test_no_frame_is_released_after_the_lease_until_it_is_renewed():

@@ -15,7 +15,7 @@ from dpsplit.accountant.server import run_accountant
 from dpsplit.aggregation.masking import build_mechanism
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.device import trainer as trainer_module
-from dpsplit.device.link_messages import ComputeUpdate, DiscardTrainingFrames, UpdateComputed
+from dpsplit.device.link_messages import CollectTrainingFrames, ComputeUpdate, DiscardTrainingFrames, UpdateComputed
 from dpsplit.device.trainer import UPLOAD_FILE_NAME, Schedule, Trainer, draw_schedule
 from dpsplit.edge.federation import EdgeFederation
 from dpsplit.privacy.accounting import compute_update_cost
@@ -131,15 +131,38 @@ async def test_upload_holds_the_update_of_the_requested_frames(harness):
         [(_, request)] = await wait_until(lambda: harness.sent_uploads)
     [event] = harness.events["upload_created"]
     assert len(harness.events["training_ticks"]) == 4
-    assert [type(message) for message in harness.events["messages"]] == [ComputeUpdate, DiscardTrainingFrames]
+    assert [type(message) for message in harness.events["messages"]] == [
+        CollectTrainingFrames,
+        ComputeUpdate,
+        DiscardTrainingFrames,
+    ]
     assert np.array_equal(event["clipped_update"], UPDATE)
     assert event["values"] in request
+
+
+@pytest.mark.parametrize("fault", ["silent", "cut_off_from_the_coordinator"])
+async def test_move_resends_no_upload_until_its_edge_fails(harness, monkeypatch, fault):
+    monkeypatch.setattr("dpsplit.edge.federation._MAX_SYNC_AGE_S", 600)
+    monkeypatch.setattr("dpsplit.edge.federation._MAX_SYNC_AGE_FRACTION", 600)
+    async with harness.run_trainer() as trainer:
+        await wait_until(lambda: harness.sent_uploads)
+        harness.edge_index = 1
+        trainer.observe_edge_change()
+        await wait_until(lambda: len(harness.events["confirm_upload"]) >= 3)
+        assert len(harness.sent_uploads) == 1
+        if fault == "silent":
+            harness.blocked_method_name = "confirm_upload"
+        else:
+            monkeypatch.setattr("dpsplit.edge.federation._MAX_SYNC_AGE_S", 0)
+        await wait_until(lambda: len(harness.sent_uploads) == 2)
+    assert harness.sent_uploads[1] == ("edge-1", harness.sent_uploads[0][1])
 
 
 async def test_failover_and_restart_resend_identical_bytes_for_one_charge(harness):
     async with harness.run_trainer() as trainer:
         await wait_until(lambda: len(harness.sent_uploads) == 1)
         harness.edge_index = 1
+        harness.edges["edge-0"]._district_sum._uploads.clear()
         trainer.observe_invitation(0)
         trainer.observe_edge_change()
         await wait_until(lambda: len(harness.sent_uploads) == 2)
@@ -230,7 +253,11 @@ async def test_slow_camera_captures_each_rounds_frames_ahead_and_uses_each_frame
         trainer.observe_invitation(2)
         await wait_until(lambda: len(harness.sent_uploads) == 2 and len(harness.events["training_ticks"]) == 12)
     assert missing_counts == [0, 0]
-    assert [type(message) for message in harness.events["messages"]] == [ComputeUpdate, DiscardTrainingFrames] * 2
+    assert [type(message) for message in harness.events["messages"]] == [
+        CollectTrainingFrames,
+        ComputeUpdate,
+        DiscardTrainingFrames,
+    ] * 2 + [CollectTrainingFrames]
     assert await harness.read_spend() == 2 * UPDATE_COST
 
 

@@ -74,28 +74,6 @@ async def test_move_to_the_edge_of_the_standby_opens_no_session(tmp_path):
         await running.detect_until_offloaded()
 
 
-async def test_edge_that_asked_its_device_to_move_is_the_last_choice_for_a_failover(tmp_path):
-    async with EdgeCluster(tmp_path, edge_count=3).run_servers() as cluster, cluster.run_device() as running:
-        link = running.device.driver._link
-        await running.detect_until_offloaded()
-        home_edge = link.edge
-        await wait_until(lambda: link.edge not in (None, home_edge) or link.leave_edge(None))
-        await wait_until(lambda: link._return_at_s > 0)
-        assert link._list_candidates()[-1] == home_edge
-
-
-async def test_device_moves_on_request_although_no_accountant_lists_the_edges(tmp_path):
-    async with EdgeCluster(tmp_path, edge_count=2).run_servers() as cluster, cluster.run_device() as running:
-        link = running.device.driver._link
-        await running.detect_until(lambda result: link._standby and result.source == "offloaded")
-        other_edge = link._standby.edge
-        for accountant in cluster.configuration.accountants:
-            await cluster.stop_server(accountant.name)
-        link._listings = []
-        link.leave_edge(None)
-        await wait_until(lambda: link.edge == other_edge)
-
-
 @pytest.mark.parametrize("has_standby_restarted", [False, True])
 async def test_terminated_edge_serves_until_its_device_has_moved(tmp_path, monkeypatch, caplog, has_standby_restarted):
     monkeypatch.setattr("dpsplit.edge.balancing._MIN_HANDOVER_S", 600)

@@ -38,11 +38,11 @@ async def test_device_closes_a_silent_standby_before_it_names_a_rollback(tmp_pat
     monkeypatch.setattr("dpsplit.device.edge_link.STANDBY_DELAY_S", 0.1)
     async with EdgeCluster(tmp_path, edge_count=2).run_servers() as cluster, cluster.run_device() as running:
         link, standbys = running.device.driver._link, []
-        await wait_until(lambda: running.device.driver._models.is_current)
+        await wait_until(lambda: running.device.driver.models.is_current)
         standby = await wait_until(lambda: link._standby)
         cluster.networks["edge-1"].unreachable_roles.update([Role.COORDINATOR, Role.EDGE])
         standby.channel = Mock(close=standby.channel.close)  # Every probe is lost.
-        monkeypatch.setattr(running.device.driver._models, "_on_change", lambda *_: standbys.append(link._standby))
+        monkeypatch.setattr(running.device.driver.models, "_on_change", lambda *_: standbys.append(link._standby))
         await serve_model(cluster.deployment, source_version=1)
         await wait_until(lambda: standbys)
         assert standbys == [None]

@@ -194,20 +194,12 @@ async def test_device_moves_from_a_full_worker_to_one_with_spare_capacity(tmp_pa
         await running.detect_until(lambda result: len(used_ports) == 2 and result.source == "offloaded")
 
 
-async def test_failover_asks_for_spare_capacity_first_and_then_takes_a_full_edge(tmp_path, monkeypatch):
-    open_session, requests = worker_pool.WorkerPool.open_session, []
-
-    def record_request(pool, device, grant, request, **options):
-        requests.append(request)
-        return open_session(pool, device, grant, request, **options)
-
+async def test_failover_takes_a_full_edge(tmp_path, monkeypatch):
     monkeypatch.setattr(WorkerState, "has_capacity", lambda *_, **__: False)
-    monkeypatch.setattr(worker_pool.WorkerPool, "open_session", record_request)
     async with EdgeCluster(tmp_path, edge_count=2).run_servers() as cluster:
         await cluster.stop_server("edge-0")
         async with cluster.run_device() as running:
             await running.detect_until_offloaded()
-    assert requests[0].is_optional
 
 
 async def test_edge_advertises_forwarded_ports_and_names_one_that_is_not_forwarded(tmp_path):

@@ -22,7 +22,6 @@ from dpsplit.device.models import HeldModel, ModelUpdater
 from dpsplit.device.state_machine import DeviceStateMachine
 from dpsplit.device.trainer import Trainer
 from dpsplit.privacy.guarantees import compute_limits
-from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime
 from dpsplit.transport.statement_relay import follow_statement_on_device
 
@@ -100,9 +99,9 @@ class Driver:
             self.machine.budget.follow_plan(camera.plan.frame_indexes)
         self._link: EdgeLink = EdgeLink(
             runtime,
-            home_edge=runtime.configuration.get_endpoint(Role.EDGE, home_edge),
+            home_edge=home_edge,
             camera=camera.build_description(runtime.configuration.privacy),
-            budget=self.machine.budget,
+            machine=self.machine,
             handle_input=self.handle_input,
             on_session=lambda: self.trainer.observe_edge_change(),
             request_grant=lambda: self._account.request_reservation(),
@@ -114,7 +113,7 @@ class Driver:
             handle_input=self._handle_account_input,
             on_stricter_settings=self._apply_settings,
         )
-        self._models = ModelUpdater(
+        self.models = ModelUpdater(
             runtime,
             held,
             link=self._link,
@@ -127,18 +126,15 @@ class Driver:
             send_message=send_message,
             take_update=self._take_update,
             frame_times_s=self.machine.training_times_s,
-            fetch_parent=self._models.fetch_parent,
+            fetch_parent=self.models.fetch_parent,
             get_edge=lambda: self._link.edge,
         )
         # Any other action is an event.
         self._performers: dict[type, Callable[[Any], None]] = {
             transitions.DeliverResult: self._deliver_result,
-            transitions.SendDatagram: self._link.send_datagram,
+            **self._link.performers,
             transitions.ReserveBudget: lambda _: self._account.request_reservation(),
             transitions.FollowAnnouncement: self._follow_announcement,
-            transitions.LeaveEdge: lambda action: self._link.leave_edge(action.fault),
-            transitions.CloseSession: lambda action: self._link.close_session(action.session_number),
-            transitions.PromoteStandby: lambda action: self._link.promote_standby(action.fault),
         }
 
     async def run(self) -> None:
@@ -162,12 +158,12 @@ class Driver:
         """A restore from a backup fences every device, and each then opens a new incarnation."""
         try:
             while True:
-                minimum_version = await self._account.open_incarnation(self._models.held.signed_version)
+                minimum_version = await self._account.open_incarnation(self.models.held.signed_version)
                 try:
                     await run_concurrently(
                         self._account.maintain_reservation(),
                         self._maintain_session(minimum_version),
-                        self._models.follow_versions(minimum_version),
+                        self.models.follow_versions(minimum_version),
                         self.trainer.join_rounds(),
                     )
                 except FencedError as error:
@@ -186,7 +182,7 @@ class Driver:
 
     async def wait_until_online(self) -> None:
         """Wait for a grant, a session and the current model. Raise the accountant's error if it refuses this device."""
-        while not (self._models.is_current and self._link.edge):
+        while not (self.models.is_current and self._link.edge):
             if self.failure is not None:
                 raise self.failure
             await asyncio.sleep(_POLL_INTERVAL_S)
@@ -245,7 +241,7 @@ class Driver:
         self.handle_input(transitions.TimerExpired(), timer_s)  # the event loop rounds a delay to milliseconds
 
     def _follow_announcement(self, action: transitions.FollowAnnouncement) -> None:
-        self._models.observe_version(action.latest_version)
+        self.models.observe_version(action.latest_version)
         self._account.observe_version(action.latest_version)
         self.trainer.observe_invitation(action.invited_round)
 

@@ -1,109 +1,219 @@
-"""The state of one session of a device with an edge: its heartbeats, and whether the edge still serves. No I/O."""
+"""One session of a device with an edge: what the device has measured of it, and its heartbeats. No I/O."""
+
+import math
+
+from msgspec import Struct
 
 from dpsplit.device.budget import Budget
-from dpsplit.device.transitions import Action, LeaveEdge, SendDatagram
+from dpsplit.device.transitions import Action, SendDatagram, SessionOpened
 from dpsplit.privacy.release import Release
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.datagrams import (
+    DEADLINE_MS,
     HEARTBEAT_INTERVAL_S,
+    MAX_EDGE_LATENCY_MS,
+    MAX_ROUND_TRIP_MS,
+    NO_EDGE_KEY,
     REQUEST_STRUCT,
     STANDBY_HEARTBEAT_INTERVAL_S,
     EdgeState,
     Kind,
     ReplyHeader,
     RequestHeader,
-    Status,
 )
 
-MAX_MISSED_HEARTBEAT_COUNT = 4
-# This many unanswered releases show a dead edge as well as two heartbeats do, and save their 0.5 s. If a standby
-# has not taken over by then, the fault is probably in the device's own network.
-_MIN_MISSED_RELEASE_COUNT = 10
-# A host limits its rate of "port unreachable" errors, so most devices detect a killed edge by heartbeats alone.
+# The least time between two heartbeats of which the first has no reply.
 HEARTBEAT_RETRY_S = 0.25
-# Only a heartbeat's reply names the fleet statement, which can withdraw the weights or revoke the edge.
-MAX_HEARTBEAT_GAP_S = 2.0
-MAX_UNSERVED_S = 2.0
-_MIN_UNSERVED_COUNT = 3
-_SERVED_STATUSES = (Status.OK, Status.STOPPED)
+# The gain of the estimators, and the timeout's multiple of the deviation, are TCP's (RFC 6298).
+_SMOOTHING_FACTOR = 1 / 8
+_DEVIATION_FACTOR = 4
+_MIN_TIMEOUT_MARGIN_S = 0.02
+# The estimates stay at most this far above their latest sample, so that they recover at once from a stall.
+_MAX_TIMEOUT_FACTOR = 3
+_MAX_TIMEOUT_EXCESS_S = 0.15
+_MAX_ROUND_TRIP_EXCESS_S = 0.04
+# A window ends after this time, if it has this many outcomes.
+_WINDOW_DURATION_S = 1.0
+_MIN_WINDOW_OUTCOME_COUNT = 3
+_MAX_UNANSWERED_HEARTBEAT_COUNT = 32  # whose times are kept
+
+
+class Window(Struct, gc=False):
+    """The outcomes of a primary session's releases during about a second."""
+
+    ends_at_s: float
+    timely_count: int = 0
+    late_count: int = 0  # served after the deadline
+    shed_count: int = 0  # refused for load, which the edge knows of
+    failed_count: int = 0  # unanswered at the deadline, or refused for another reason
 
 
 class EdgeSession:
     """Sends nothing from the frame path but a `Release`. A session whose `epoch` is 0 is a standby."""
 
-    def __init__(self, number: int, budget: Budget, actions: list[Action]) -> None:
-        self.number = number
-        self.epoch = 0
-        self.is_edge_stopping = False
-        self.timer_s = self.heartbeat_sent_at_s = 0.0
-        self.heartbeat_sequence = self.address_token = 0
+    __slots__ = (
+        "_actions",
+        "_budget",
+        "_deviation_s",
+        "_heartbeat_sent_at_s",
+        "_heartbeat_sequence",
+        "_heartbeat_times_s",
+        "_late_percent",
+        "_response_time_s",
+        "_round_trip_ms",
+        "address_token",
+        "answered_request_s",
+        "covered_total",
+        "edge_key",
+        "edge_state",
+        "epoch",
+        "number",
+        "offered_edge_key",
+        "round_trip_s",
+        "sent_at_s",
+        "silent_since_s",
+        "statement_number",
+        "timeout_s",
+        "window",
+    )
+
+    def __init__(self, opened: SessionOpened, budget: Budget, actions: list[Action], now_s: float) -> None:
         self._budget = budget
         self._actions = actions
-        self._silent_interval_count = self._covered_total = self._unserved_count = 0
-        self._unserved_since_s = 0.0
-        self._refusal_status: int | None = None
+        self.number = opened.session_number
+        self.edge_key = opened.edge_key
+        self.epoch = 0
+        # As the edge's latest reply stated them.
+        self.edge_state: int = EdgeState.OPEN
+        self.offered_edge_key = NO_EDGE_KEY
+        self.address_token = opened.address_token
+        self.covered_total = 0
+        self.statement_number = 0
+        # The response time includes the time on the edge, and the round trip does not.
+        self.round_trip_s = opened.response_time_s
+        self._response_time_s = opened.response_time_s
+        self._deviation_s = opened.response_time_s / 4
+        self.timeout_s = opened.response_time_s + max(opened.response_time_s, _MIN_TIMEOUT_MARGIN_S)
+        self.sent_at_s = now_s  # of the latest request
+        self.answered_request_s = -math.inf  # when the newest answered request was sent
+        self.silent_since_s = (
+            math.inf
+        )  # when the oldest overdue release or unanswered heartbeat after that one was sent
+        self.window = Window(now_s + _WINDOW_DURATION_S)
+        # What requests state. Both change only at a window's end.
+        self._round_trip_ms = 0
+        self._late_percent = 0
+        self._heartbeat_sequence = 0
+        self._heartbeat_sent_at_s = -math.inf
+        self._heartbeat_times_s: dict[int, float] = {}  # by sequence, of those without a reply
+
+    @property
+    def unanswered_heartbeat_count(self) -> int:
+        return len(self._heartbeat_times_s)
+
+    def is_overdue(self, now_s: float) -> bool:
+        return now_s >= self.silent_since_s + self.timeout_s
 
     def start_epoch(self, epoch: int, now_s: float) -> None:
-        self.epoch, self.timer_s = epoch, now_s + HEARTBEAT_INTERVAL_S
-        self._silent_interval_count, self._unserved_count = 1, 0
+        self.epoch = epoch
+        self.window = Window(now_s + _WINDOW_DURATION_S)
         self.send_heartbeat(now_s)
 
-    def start_probe(self, now_s: float) -> None:
-        """Make a heartbeat due at once, so that an edge that no longer answers is found within seconds."""
-        self._silent_interval_count, self.timer_s = 1, now_s
-
-    def send_release(self, header: bytes, release: Release, now_s: float) -> None:
-        if not isinstance(release, Release):
+    def send_release(
+        self, header: RequestHeader, release: Release, epoch: int, deadline_s: float, now_s: float
+    ) -> None:
+        """The header states the time that the network's round trip leaves for the edge."""
+        if type(release) is not Release:
             raise TypeError(f"only a Release may be sent, got {type(release).__name__}")
-        self._actions.append(SendDatagram(header + release.payload, self.number))
-        if not self._unserved_count:
-            self._unserved_since_s, self._refusal_status = now_s, None
-        self._unserved_count += 1
-
-    def send_heartbeat(self, now_s: float) -> None:
-        """Ask for a reply, and present the grant if the edge has not acknowledged it."""
-        is_covered = self._covered_total >= self._budget.granted_total
-        self.send_control_message(Kind.HEARTBEAT, b"" if is_covered else encode_message(self._budget.grant), now_s)
-
-    def send_control_message(self, kind: Kind, body: bytes, now_s: float) -> None:
-        self.heartbeat_sequence += 1
-        self.heartbeat_sent_at_s = now_s
-        header = REQUEST_STRUCT.pack(
-            *RequestHeader(kind, self.heartbeat_sequence, session_epoch=self.epoch, address_token=self.address_token)
+        remaining_ms = int((deadline_s - now_s - self.round_trip_s) * 1000)
+        if not 0 <= remaining_ms <= DEADLINE_MS:
+            remaining_ms = 0 if remaining_ms < 0 else DEADLINE_MS
+        packed_header = REQUEST_STRUCT.pack(
+            *header[:6], epoch, remaining_ms, self.address_token, self._round_trip_ms, self._late_percent
         )
-        self._actions.append(SendDatagram(header + body, self.number))
+        self._actions.append(SendDatagram(packed_header + release.payload, self.number))
+        self.sent_at_s = now_s
 
-    def check_heartbeat(self, now_s: float, *, has_standby: bool) -> bool:
-        """Return whether the edge may still answer.
+    def send_heartbeat(self, now_s: float) -> int:
+        """Ask for a reply, and present the grant if the edge has not acknowledged it. Return the sequence number."""
+        is_covered = self.covered_total >= self._budget.granted_total
+        body = b"" if is_covered else encode_message(self._budget.grant)
+        return self.send_control_message(Kind.HEARTBEAT, body, now_s)
 
-        This counts intervals, not time, so that a pause of this process is not taken for the edge's silence.
-        """
-        has_missed_releases = self._unserved_count >= _MIN_MISSED_RELEASE_COUNT and not has_standby
-        if self._silent_interval_count + 2 * has_missed_releases > MAX_MISSED_HEARTBEAT_COUNT:
-            return False
-        is_due = self.epoch and now_s >= self.heartbeat_sent_at_s + MAX_HEARTBEAT_GAP_S
-        if is_due or self._silent_interval_count or self._covered_total < self._budget.granted_total:
+    def send_control_message(self, kind: Kind, body: bytes, now_s: float) -> int:
+        self._heartbeat_sequence += 1
+        if len(self._heartbeat_times_s) < _MAX_UNANSWERED_HEARTBEAT_COUNT:
+            self._heartbeat_times_s[self._heartbeat_sequence] = now_s
+        self._heartbeat_sent_at_s = now_s
+        self.sent_at_s = now_s
+        self.silent_since_s = min(self.silent_since_s, now_s)
+        header = RequestHeader(
+            kind, self._heartbeat_sequence, session_epoch=self.epoch, address_token=self.address_token
+        )
+        self._actions.append(SendDatagram(REQUEST_STRUCT.pack(*header) + body, self.number))
+        return self._heartbeat_sequence
+
+    def send_due_heartbeat(self, now_s: float) -> None:
+        """A session whose releases are answered needs none."""
+        if self.is_overdue(now_s) or self.covered_total < self._budget.granted_total:
+            retry_interval_s = min(max(HEARTBEAT_RETRY_S, self.timeout_s), 2 * HEARTBEAT_INTERVAL_S)
+            is_due = now_s >= self._heartbeat_sent_at_s + retry_interval_s
+        else:
+            is_due = now_s >= self.sent_at_s + (HEARTBEAT_INTERVAL_S if self.epoch else STANDBY_HEARTBEAT_INTERVAL_S)
+        if is_due:
             self.send_heartbeat(now_s)
-        interval_s = HEARTBEAT_INTERVAL_S if self.epoch else STANDBY_HEARTBEAT_INTERVAL_S
-        self.timer_s = now_s + (HEARTBEAT_RETRY_S if self._silent_interval_count else interval_s)
-        self._silent_interval_count += 1
-        is_unserved = self._unserved_count >= _MIN_UNSERVED_COUNT and now_s >= self._unserved_since_s + MAX_UNSERVED_S
-        if is_unserved and self.epoch:
-            self._unserved_count = 0
-            answer = next((status.name.lower() for status in Status if status == self._refusal_status), "none")
-            self._actions.append(LeaveEdge(f"it has served no release for {MAX_UNSERVED_S:g} s (answer: {answer})"))
-        return True
 
-    def receive_header(self, header: ReplyHeader) -> None:
-        self._silent_interval_count = 0
-        self._covered_total = header.covered_total
-        if header.kind == Kind.RELEASE:
-            if header.status in _SERVED_STATUSES:
-                self._unserved_count = 0
-            else:
-                self._refusal_status = header.status
+    def receive_header(self, header: ReplyHeader, now_s: float) -> None:
+        self.silent_since_s = math.inf
+        self.covered_total = header.covered_total
+        self.edge_state = header.edge_state
         self.address_token = header.address_token
-        if header.edge_state >= EdgeState.SHEDDING:
-            self.is_edge_stopping |= header.edge_state == EdgeState.STOPPING
-            if self.epoch and not self.is_edge_stopping:
-                self._actions.append(LeaveEdge(None))
+        self.statement_number = header.statement_number
+        self.offered_edge_key = header.offered_edge_key
+        if self._heartbeat_times_s:
+            self._settle_heartbeats(header, now_s)
+
+    def _settle_heartbeats(self, header: ReplyHeader, now_s: float) -> None:
+        if header.kind != Kind.RELEASE and header.sequence in self._heartbeat_times_s:
+            self.record_response(self._heartbeat_times_s.pop(header.sequence), header.edge_latency_ms, now_s)
+        self._heartbeat_times_s = {
+            sequence: sent_at_s
+            for sequence, sent_at_s in self._heartbeat_times_s.items()
+            if sent_at_s >= self.answered_request_s
+        }
+
+    def record_response(self, sent_at_s: float, edge_latency_ms: int, now_s: float) -> None:
+        """Take the reply to a request that was sent only once in this session."""
+        if sent_at_s > self.answered_request_s:
+            self.answered_request_s = sent_at_s
+        response_time_s = now_s - sent_at_s
+        error_s = response_time_s - self._response_time_s
+        self._response_time_s += _SMOOTHING_FACTOR * error_s
+        self._deviation_s += _SMOOTHING_FACTOR * (abs(error_s) - self._deviation_s)
+        margin_s = _DEVIATION_FACTOR * self._deviation_s
+        self.timeout_s = self._response_time_s + (
+            margin_s if margin_s > _MIN_TIMEOUT_MARGIN_S else _MIN_TIMEOUT_MARGIN_S
+        )
+        if self.timeout_s > _MAX_TIMEOUT_FACTOR * response_time_s + _MAX_TIMEOUT_EXCESS_S:
+            self.timeout_s = _MAX_TIMEOUT_FACTOR * response_time_s + _MAX_TIMEOUT_EXCESS_S
+        if edge_latency_ms < MAX_EDGE_LATENCY_MS:
+            sample_s = response_time_s - edge_latency_ms / 1000
+            self.round_trip_s += _SMOOTHING_FACTOR * (sample_s - self.round_trip_s)
+            if self.round_trip_s > sample_s + _MAX_ROUND_TRIP_EXCESS_S:
+                self.round_trip_s = sample_s + _MAX_ROUND_TRIP_EXCESS_S
+
+    def record_ambiguous_response(self, sent_at_s: float, now_s: float) -> None:
+        """The reply may answer either transmission. A longer timeout lets the next request measure (Karn's rule)."""
+        self.answered_request_s = max(self.answered_request_s, sent_at_s)
+        self.timeout_s = max(self.timeout_s, now_s - sent_at_s + _MIN_TIMEOUT_MARGIN_S)
+
+    def end_window(self, now_s: float) -> Window | None:
+        """Return the window if it is complete, and state its result in the following requests."""
+        window = self.window
+        outcome_count = window.timely_count + window.late_count + window.shed_count + window.failed_count
+        if now_s < window.ends_at_s or outcome_count < _MIN_WINDOW_OUTCOME_COUNT:
+            return None
+        self._late_percent = 100 - 100 * window.timely_count // outcome_count
+        self._round_trip_ms = min(max(1, round(self.round_trip_s * 1000)), MAX_ROUND_TRIP_MS)
+        self.window = Window(now_s + _WINDOW_DURATION_S)
+        return window

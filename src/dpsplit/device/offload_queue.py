@@ -1,4 +1,4 @@
-"""Slots between their release and their outcome: the timed transmission, its retry, and the deadline. No I/O."""
+"""Slots between their release and their outcome: the timed transmission and the deadline. No I/O."""
 
 import collections
 import math
@@ -30,7 +30,6 @@ class PendingSlot(Struct, eq=False, gc=False):
     timeout_at_s: float = 0.0  # ends the wait for the reply
     reply: bytes | None = None
     is_sent: bool = False
-    is_retry_planned: bool = False
 
     def build_outcome(self, reason: Reason | None) -> DeliverResult:
         sequence = self.header.sequence if self.header else None
@@ -65,13 +64,6 @@ class OffloadQueue:
             if not slot.is_sent:
                 slot.is_sent = True
                 self._sessions.send_release(slot.header, slot.release, slot.deadline_s, now_s)
-                retry_at_s = now_s + self._sessions.retry_timeout_s
-                if retry_at_s + self._sessions.round_trip_s < slot.deadline_s:
-                    slot.timer_s = retry_at_s
-                    slot.is_retry_planned = True
-            elif slot.is_retry_planned and now_s < slot.deadline_s:
-                slot.is_retry_planned = False
-                self._sessions.retry_release(slot.header.sequence, now_s)
             if now_s >= slot.timer_s:
                 slot.reason = Reason.TIMEOUT if self._sessions.primary else Reason.EDGE_UNREACHABLE
                 slot.timer_s = math.inf

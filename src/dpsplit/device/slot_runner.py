@@ -212,7 +212,14 @@ class SlotRunner:
         clock_offset_s = self._compute_clock_offset_s(slot.captured_at_s - slot.timestamp_s)
         self.driver.handle_input(
             SlotDue(
-                slot.number, slot.timestamp_s, slot.captured_at_s, send_at_s, self._get_cells, clock_offset_s, grace_s
+                slot.number,
+                slot.timestamp_s,
+                slot.captured_at_s,
+                send_at_s,
+                self._get_cells,
+                clock_offset_s,
+                grace_s,
+                schedule.read_at_s,
             ),
             now_s,
         )

@@ -13,7 +13,6 @@ from dpsplit.device.budget import Budget
 from dpsplit.device.events import CostChosen, ReleaseCreated, ScoresObserved, StatusObserved
 from dpsplit.device.frames import Reason
 from dpsplit.device.offload_queue import REPLY_TIMEOUT_S, OffloadQueue, PendingSlot
-from dpsplit.device.overload_backoff import OverloadBackoff
 from dpsplit.device.session_pair import SessionPair
 from dpsplit.device.transitions import DatagramReceived, SlotDue, TimerExpired
 from dpsplit.privacy.controller import NoiseController
@@ -35,6 +34,7 @@ MAX_SLOT_DELAY_S = 0.135  # a slot whose release would leave this much too late 
 _MIN_IDLE_DURATION_S = 2.0  # and at least three frames
 _IDLE_REPORT_INTERVAL_S = 2.0
 _RESERVE_CHECK_INTERVAL_S = 0.5
+_MAX_TIMER_DELAY_S = 0.5  # if an announced slot does not come
 
 
 class DeviceStateMachine:
@@ -50,12 +50,11 @@ class DeviceStateMachine:
     ) -> None:
         self._actions: list[transitions.Action] = []
         self.budget = Budget(limits, fps=limits.fps, is_recorded=is_recorded)
-        self._sessions = SessionPair(self.budget, self._actions, 0)
-        self._queue = OffloadQueue(self._sessions, self._actions)
+        self.sessions = SessionPair(self.budget, self._actions)
+        self._queue = OffloadQueue(self.sessions, self._actions)
         self.budget.get_unsent_cost = self._queue.compute_unsent_cost
         self._bucket = TokenBucket(limits)
         self._controller = NoiseController(limits)
-        self._backoff = OverloadBackoff()
         self.model = model
         self._now_s = now_s
         self._first_capture_s = -math.inf if is_recorded else now_s  # an earlier run may have released older frames
@@ -73,13 +72,16 @@ class DeviceStateMachine:
         self.training_times_s: list[float] = []  # the earliest time of each frame that the trainer still needs
         self._slot_at_s = self._released_at_s = self._idle_reported_at_s = now_s
         self._idle_reason = Reason.STARTING
+        self._next_slot_s = -math.inf
 
     @property
     def timer_s(self) -> float:
-        timer_s = self._sessions.timer_s
+        timer_s = self.sessions.timer_s
         for slot in self._queue.slots:
             if slot.timer_s < timer_s:
                 timer_s = slot.timer_s
+        if self._now_s < self._next_slot_s <= timer_s:  # that slot runs the timers, so this one is only a fallback
+            return max(timer_s, self._next_slot_s + _MAX_TIMER_DELAY_S)
         return timer_s
 
     @property
@@ -96,22 +98,27 @@ class DeviceStateMachine:
         elif type(event) is DatagramReceived:
             self._receive_datagram(event)
         elif type(event) is TimerExpired:
-            self._queue.run_timers(self._now_s)
-            if self._sessions.timer_s <= self._now_s:
-                self._sessions.run_timers(self._now_s)
-                self._report_idle_reason()
+            self._run_timers(self._now_s)
         else:
             self._handle_control_input(event, self._now_s)
         actions = self._actions.copy()
         self._actions.clear()
         return actions
 
+    def _run_timers(self, now_s: float) -> None:
+        self._queue.run_timers(now_s)
+        if self.sessions.timer_s <= now_s:
+            self.sessions.run_timers(now_s)
+            self._report_idle_reason()
+
     def _handle_control_input(self, event: transitions.Input, now_s: float) -> None:
         match event:
             case transitions.SessionOpened():
-                self._sessions.open_session(event.session_number, now_s, is_standby=event.is_standby)
+                self.sessions.open_session(event, now_s)
             case transitions.SessionClosed():
-                self._sessions.close_session(event.session_number, now_s)
+                self.sessions.close_session(event.session_number, now_s)
+            case transitions.EdgeFailed():
+                self.sessions.leave_edge(event.fault, now_s)
             case transitions.IncarnationOpened():
                 self._end_incarnation()
                 self._is_open, self.budget.incarnation = True, event.incarnation
@@ -122,7 +129,7 @@ class DeviceStateMachine:
             case transitions.GrantReceived():
                 is_current = self._is_open and event.request.incarnation == self.budget.incarnation
                 if is_current and self.budget.accept_grant(event):
-                    self._sessions.present_grant(now_s)
+                    self.sessions.present_grant(now_s)
             case transitions.ModelLoaded():
                 self.model = event
             case transitions.FrameExpected():
@@ -142,7 +149,7 @@ class DeviceStateMachine:
         """Return what prevents the frame's release at present, apart from the rate limits."""
         budget, reserved_indexes = self.budget, self.budget.reserved_indexes
         is_grant_spent = budget.unspent_grant < budget.limits.levels[0]
-        if self._is_refused or self._sessions.is_stopped:
+        if self._is_refused or self.sessions.is_stopped:
             return Reason.OFFLOADING_STOPPED
         if budget.is_closed:
             return Reason.BUDGET_CLOSED
@@ -155,7 +162,7 @@ class DeviceStateMachine:
         is_reserved = reserved_indexes is None or frame_index in reserved_indexes
         if is_grant_spent or not is_reserved or self._now_s >= budget.lease_ends_at_s:
             return Reason.BUDGET_UNAVAILABLE
-        return None if self._sessions.primary else Reason.EDGE_UNREACHABLE
+        return None if self.sessions.primary else Reason.EDGE_UNREACHABLE
 
     def _end_incarnation(self) -> None:
         self._is_open = False
@@ -165,6 +172,9 @@ class DeviceStateMachine:
     def _start_slot(self, due: SlotDue) -> None:
         self._slot_count += 1
         self._slot_at_s = now_s = self._now_s
+        self._next_slot_s = due.next_slot_s
+        if self._queue.slots or self.sessions.timer_s <= now_s:
+            self._run_timers(now_s)
         if due.timestamp_s > self._timestamp_s:
             self._timestamp_s = due.timestamp_s
         budget = self.budget
@@ -232,7 +242,7 @@ class DeviceStateMachine:
             return 0, reason
         if now_s > frame.send_at_s + MAX_SLOT_DELAY_S:
             return 0, Reason.DEVICE_OVERLOADED
-        if not self._backoff.admit_frame(now_s):
+        if not self.sessions.backoff.admit_frame(now_s):
             return 0, Reason.EDGE_OVERLOADED
         max_cost, remaining_budget = min(max_bucket_cost, budget.unspent_grant), budget.remaining_budget
         cost = self._controller.choose_cost(
@@ -247,11 +257,11 @@ class DeviceStateMachine:
         if len(datagram.plaintext) < REPLY_STRUCT.size:
             return
         header = ReplyHeader._make(REPLY_STRUCT.unpack_from(datagram.plaintext))
-        primary, announcement = self._sessions.primary, (header.latest_version, header.invited_round)
+        primary, announcement = self.sessions.primary, (header.latest_version, header.invited_round)
         if primary and primary.number == datagram.session_number and announcement != self._announcement:
             self._announcement = announcement
             self._actions.append(transitions.FollowAnnouncement(*announcement))
-        if not self._sessions.receive_header(datagram.session_number, header, self._now_s):
+        if not self.sessions.receive_header(datagram.session_number, header, self._now_s):
             return
         body = datagram.plaintext[REPLY_STRUCT.size :]
         if header.status == Status.OK and self._reply_sequence < header.sequence <= self._sequence:
@@ -259,8 +269,6 @@ class DeviceStateMachine:
             self._controller.observe_scores(object_score=(score := get_activity(body)))
             if self.reports_controller_calls:
                 self._actions.append(ScoresObserved({"object_score": score}, header.sequence))
-        elif header.status == Status.OVERLOADED:
-            self._backoff.observe_refusal(self._now_s)
         self._queue.receive_reply(header, body, self._now_s)
 
     def _report_idle_reason(self) -> None:
@@ -268,5 +276,5 @@ class DeviceStateMachine:
         if now_s > max(self._released_at_s + self._max_gap_s, self._idle_reported_at_s + _IDLE_REPORT_INTERVAL_S):
             self._idle_reported_at_s = now_s
             reason = NO_VIDEO_REASON if now_s > self._slot_at_s + self._max_gap_s else self._idle_reason
-            if self._sessions.primary:
-                self._sessions.primary.send_control_message(Kind.IDLE_REASON, reason.encode(), now_s)
+            if self.sessions.primary:
+                self.sessions.primary.send_control_message(Kind.IDLE_REASON, reason.encode(), now_s)

@@ -25,7 +25,7 @@ from dpsplit.protocol.budget_messages import CHARGE_UPDATE, ChargeUpdateRequest
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import RoundParameters
-from dpsplit.protocol.round_messages import GET_ROUND, SEND_UPLOAD, Upload
+from dpsplit.protocol.round_messages import CONFIRM_UPLOAD, GET_ROUND, SEND_UPLOAD, Upload
 from dpsplit.protocol.signatures import Signed
 from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S, ReplicaClient, generate_backoff_delays
 from dpsplit.transport.runtime import Runtime
@@ -42,6 +42,7 @@ _MAX_TRANSFER_TIME_S = 0.5  # of an update, from the camera's process to the lin
 _MIN_RESEND_TIME_S = 60
 _MAX_SPREAD_S = 10
 _EDGE_TIMEOUT_S = 10
+_MAX_CONFIRMATION_TIMEOUT_S = 1.5  # includes one retransmission
 
 _logger = logging.getLogger(__name__)
 # The devices of one process prove their norms in turn, or its event loop would wait behind all their threads.
@@ -253,7 +254,7 @@ class Trainer:
         return stored.attach_receipt(receipt)
 
     async def _send_upload(self, upload: Upload) -> None:
-        """Send once in each session, to whichever edge is current, until one answers that the round has ended."""
+        """Send to the current edge, and again if that one loses it, until an edge answers that the round has ended."""
         delays_s = generate_backoff_delays(max_delay_s=self._spread_s)
         while True:
             self._has_edge_changed.clear()
@@ -262,6 +263,20 @@ class Trainer:
                     await self._runtime.client.call_method(edge, SEND_UPLOAD, upload, timeout_s=_EDGE_TIMEOUT_S)
                     self._runtime.emit_event(UploadSent(upload.round_number, edge.name))
                     _logger.info("sent the upload of round %d to %s", upload.round_number, edge.name)
-                    await self._has_edge_changed.wait()
-                    await asyncio.sleep(random.uniform(0, self._spread_s))
+                    await self._wait_for_loss(edge, upload.round_number)
+                    continue
             await asyncio.sleep(next(delays_s))
+
+    async def _wait_for_loss(self, holder: Endpoint, round_number: int) -> None:
+        """Return, or raise UnavailableError, once `holder` no longer confirms the upload.
+
+        A session with that edge would end if it failed, so the device asks only after it has left the session.
+        """
+        timeout_s = min(self._spread_s / 2, _MAX_CONFIRMATION_TIMEOUT_S)
+        while True:
+            await self._has_edge_changed.wait()
+            await asyncio.sleep(random.uniform(0, self._spread_s))
+            if self._get_edge() == holder:
+                self._has_edge_changed.clear()
+            if not await self._runtime.client.call_method(holder, CONFIRM_UPLOAD, round_number, timeout_s=timeout_s):
+                return

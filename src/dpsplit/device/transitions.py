@@ -1,5 +1,6 @@
 """The inputs of a device's state machine, and the actions that it returns. Times are on the monotonic clock."""
 
+import math
 from collections.abc import Callable
 from typing import TypeAlias
 
@@ -10,6 +11,7 @@ from dpsplit.device.frames import Reason
 from dpsplit.privacy.layout import ReleaseLayout
 from dpsplit.privacy.release import CleanCells
 from dpsplit.protocol.budget_messages import ReserveBudgetRequest, ReserveBudgetResponse
+from dpsplit.protocol.datagrams import NO_EDGE_KEY
 
 
 class Input(Struct, frozen=True):
@@ -34,6 +36,7 @@ class SlotDue(Input, frozen=True):
     get_cells: Callable[[int, int], CleanCells | None]
     clock_offset_s: float = 0.0  # the header's timestamp is `timestamp_s` plus this
     grace_s: float = 0.0  # a reply is still delivered this long after the predicted deadline
+    next_slot_s: float = -math.inf  # the caller expects to give the next slot by then, which saves a timer
 
 
 class FrameExpected(Input, frozen=True):
@@ -56,10 +59,19 @@ class SessionOpened(Input, frozen=True):
 
     session_number: int
     is_standby: bool = False
+    edge_key: int = NO_EDGE_KEY
+    response_time_s: float = 0.05  # of the session's first heartbeat
+    address_token: int = 0  # of its reply
 
 
 class SessionClosed(Input, frozen=True):
     session_number: int
+
+
+class EdgeFailed(Input, frozen=True):
+    """The primary session's edge has a fault that no datagram shows."""
+
+    fault: str
 
 
 class IncarnationOpened(Input, frozen=True):
@@ -108,15 +120,23 @@ class CloseSession(Command, frozen=True):
 
 
 class PromoteStandby(Command, frozen=True):
-    """The standby session has replaced the primary one, whose edge has the `fault`."""
-
-    fault: str
-
-
-class LeaveEdge(Command, frozen=True):
-    """Keep the session until another edge answers. `fault` is None if the edge itself has asked the device to move."""
+    """The standby session has replaced the primary one. `fault` is None if that one's edge has asked for the move."""
 
     fault: str | None
+
+
+class FindSession(Command, frozen=True):
+    """Replace the standby by a session with this edge, or for `NO_EDGE_KEY` with the first one that answers."""
+
+    edge_key: int
+
+
+class EndSearch(Command, frozen=True):
+    """The session of the last `FindSession` is no longer needed."""
+
+
+class ReportStatement(Command, frozen=True):
+    number: int  # of the fleet statement that the primary session's edge holds
 
 
 class ReserveBudget(Command, frozen=True):

@@ -1,6 +1,6 @@
 """An edge announces its load, learns that of the others, and advertises both to its devices.
 
-The listings travel between edges through the accountants, once a second, whatever the number of devices and moves.
+The listings travel between edges through the accountants, at a rate that no number of devices or moves changes.
 """
 
 import asyncio
@@ -10,6 +10,8 @@ import math
 import random
 import time
 
+from msgspec.structs import replace
+
 from dpsplit.clients.edge_list import merge_edges
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.tasks import run_concurrently, run_for_each
@@ -18,14 +20,16 @@ from dpsplit.edge.model_cache import ModelCache
 from dpsplit.edge.move_planner import LoadLimit, MovePlanner, WorkerLoad
 from dpsplit.edge.worker_pool import WorkerPool
 from dpsplit.edge.worker_state import WorkerState
-from dpsplit.protocol.edge_messages import ANNOUNCE_EDGE, LISTING_LIFETIME_S, EdgeListing
-from dpsplit.protocol.identity import Role
+from dpsplit.protocol.edge_messages import ANNOUNCE_EDGE, LIST_EDGES, LISTING_LIFETIME_S, EdgeListing
+from dpsplit.protocol.identity import Identity, Role
+from dpsplit.protocol.messages import Empty
+from dpsplit.transport.rpc_server import Handlers
 from dpsplit.transport.runtime import Runtime
 
-_ANNOUNCEMENT_INTERVAL_S = 1.0
-# An edge whose listing is older has missed two announcements, and is offered to no device.
+_ANNOUNCEMENT_INTERVAL_S = 0.5
+# An edge whose listing is older has missed several announcements, and is offered to no device.
 _MAX_OFFER_AGE_S = 3.0
-_PLAN_INTERVAL_S = 0.25
+_PLAN_INTERVAL_S = 0.2  # an edge with an excess also exchanges the listings this often
 _POLL_INTERVAL_S = 0.5
 # How long a stopping edge waits for its devices to leave, without and with spare capacity elsewhere.
 _MIN_HANDOVER_S = 1.0
@@ -46,6 +50,7 @@ class Balancer:
         self._peers: dict[str, tuple[float, EdgeListing]] = {}  # by name, with the time of the announcement
         self._load_limit = LoadLimit()
         self._is_stopping = False
+        self.handlers: Handlers = {LIST_EDGES: self._list_edges}
 
     async def run_forever(self) -> None:
         accountants = self._runtime.fleet.get_endpoints(Role.ACCOUNTANT)
@@ -80,12 +85,20 @@ class Balancer:
                 return
             await asyncio.sleep(_POLL_INTERVAL_S)
 
+    async def _list_edges(self, caller: Identity, request: Empty) -> list[EdgeListing]:
+        """A device asks when it is offered an edge that the fleet statement lacks."""
+        return self._list_peers()
+
     def _sum_spare_rates_of_peers(self) -> int:
         return sum(peer.spare_frame_rate for peer in self._list_peers())
 
     def _list_peers(self, max_age_s: float = LISTING_LIFETIME_S) -> list[EdgeListing]:
-        oldest_s = time.monotonic() - max_age_s
-        return [peer for announced_at_s, peer in self._peers.values() if announced_at_s > oldest_s]
+        now_s = time.monotonic()
+        return [
+            replace(peer, age_ms=round((now_s - announced_at_s) * 1000))
+            for announced_at_s, peer in self._peers.values()
+            if now_s < announced_at_s + max_age_s
+        ]
 
     def _get_signed_spare_rates(self, workers: list[WorkerState]) -> list[float]:
         """All of an outdated edge's load is an excess."""
@@ -113,10 +126,11 @@ class Balancer:
 
     async def _announce_edge(self, accountant: Endpoint) -> None:
         while True:
+            listing = self._build_listing()
             with contextlib.suppress(DpsplitError):  # the polling of the policy reports an outage
-                for peer in await self._runtime.client.call_method(accountant, ANNOUNCE_EDGE, self._build_listing()):
+                for peer in await self._runtime.client.call_method(accountant, ANNOUNCE_EDGE, listing):
                     self._store_listing(peer)
-            await asyncio.sleep(_ANNOUNCEMENT_INTERVAL_S)
+            await asyncio.sleep(_PLAN_INTERVAL_S if listing.excess_frame_rate else _ANNOUNCEMENT_INTERVAL_S)
 
     def _store_listing(self, peer: EdgeListing) -> None:
         announced_at_s = time.monotonic() - peer.age_ms / 1000

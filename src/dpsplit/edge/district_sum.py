@@ -74,6 +74,9 @@ class DistrictSum:
             self._uploads[caller_id] = upload
             self._stored_uploads.append(StoredUpload(header, verifier_share))
 
+    def has_upload(self, device_id: str) -> bool:
+        return device_id in self._uploads
+
     def list_uploads(self, first_index: int) -> list[StoredUpload]:
         """Return one page, in order of arrival."""
         return self._stored_uploads[first_index : first_index + MAX_VERIFIER_SHARE_COUNT]

@@ -1,5 +1,7 @@
 """An edge's part in training: it serves models, passes on invitations, and sums its district's uploads."""
 
+import math
+import time
 from collections.abc import Awaitable, Callable, Collection, Mapping
 
 from dpsplit.aggregation.field import encode_elements
@@ -21,6 +23,11 @@ from dpsplit.protocol.round_messages import (
 from dpsplit.transport.rpc_server import Handlers
 from dpsplit.transport.runtime import Runtime
 
+# The leader calls every edge at least once a second, and 40 times per round interval. After this long without a call,
+# or this fraction of the interval, it has probably given up the edge's uploads.
+_MAX_SYNC_AGE_S = 3.0
+_MAX_SYNC_AGE_FRACTION = 0.1
+
 
 class EdgeFederation:
     """Follows the highest round that any coordinator has named, so a stale coordinator cannot reopen an ended one."""
@@ -40,11 +47,13 @@ class EdgeFederation:
         self._on_invitations = on_invitations
         self.models = ModelCache(runtime, on_model)
         self._round_number = 0
+        self._synced_at_s = -math.inf
         self._district_sum: DistrictSum | None = None
         self.handlers: Handlers = {
             GET_MODEL: self.models.get_model,
             round_messages.GET_ROUND: self._get_round,
             round_messages.SEND_UPLOAD: self._receive_upload,
+            round_messages.CONFIRM_UPLOAD: self._confirm_upload,
             round_messages.SYNC_EDGE: self._sync_round,
             round_messages.SUM_UPLOADS: self._sum_uploads,
         }
@@ -67,6 +76,7 @@ class EdgeFederation:
         limits = {name: limit for name, limit in self._get_update_limits().items() if limit < request.max_update_cost}
         response = SyncEdgeResponse(b"", list(self._get_online_devices()), [], [], limits)
         if district_sum and announcement:
+            self._synced_at_s = time.monotonic()
             district_sum.apply_announcement(announcement, request.invited_ids)
             uploads = district_sum.list_uploads(request.header_count if request.edge_epoch == district_sum.epoch else 0)
             response = SyncEdgeResponse(
@@ -84,6 +94,11 @@ class EdgeFederation:
     async def _receive_upload(self, caller: Identity, upload: Upload) -> Empty:
         await self._get_district_sum(upload.round_number).add_upload(caller.name, upload)
         return Empty()
+
+    async def _confirm_upload(self, caller: Identity, round_number: int) -> bool:
+        max_age_s = min(_MAX_SYNC_AGE_S, _MAX_SYNC_AGE_FRACTION * self._runtime.configuration.rounds.interval_s)
+        is_held = self._get_district_sum(round_number).has_upload(caller.name)
+        return is_held and time.monotonic() < self._synced_at_s + max_age_s
 
     async def _sum_uploads(self, caller: Identity, request: SumUploadsRequest) -> bytes:
         return encode_elements(await self._get_district_sum(request.round_number).sum_uploads(request.device_ids))

@@ -26,6 +26,8 @@ from dpsplit.protocol.edge_messages import EdgeListing
 MOVE_TIMEOUT_S = 2.0
 # A move shows in its target's listing after this time. Until then, it counts against that edge's spare capacity.
 _LISTING_DELAY_S = 2.5
+# A listing shows an edge's load of up to this long before its announcement.
+_MEASUREMENT_DELAY_S = 0.5
 # A device is asked to return to its home edge at most this often, and not earlier after its arrival.
 RETURN_INTERVAL_S = 20.0
 # Devices return at this fraction of their home edge's capacity per `_LISTING_DELAY_S`.
@@ -36,8 +38,12 @@ _OFFER_COUNT = 256
 _MIN_LAG_PERCENT = 5
 # A shorter lag may be a stall of the devices' network.
 _MIN_LAG_DURATION_S = 2.0
-# After a lag, the load that an edge accepts grows quadratically, and reaches its capacity after this time.
-_LAG_RECOVERY_S = 180.0
+# After a lag, the load that an edge accepts grows quadratically, and reaches its capacity after a time that doubles
+# with each lag that interrupts the growth.
+_MIN_LAG_RECOVERY_S = 300.0
+_MAX_LAG_RECOVERY_S = 4800.0
+# Lags that are closer together count as one.
+_MIN_LAG_INTERVAL_S = 10.0
 
 
 @dataclasses.dataclass(slots=True)
@@ -73,17 +79,22 @@ class LoadLimit:
         self._lagging_since_s = math.inf
         self._lagged_at_s = -math.inf
         self._frame_rate = 0.0
+        self._recovery_s = _MIN_LAG_RECOVERY_S
 
     def observe_listings(self, own: EdgeListing, peers: Sequence[EdgeListing], now_s: float) -> None:
         usual_percent = statistics.median_low([peer.late_percent for peer in peers] or [own.late_percent])
         is_lagging = own.late_percent >= usual_percent + _MIN_LAG_PERCENT
         self._lagging_since_s = min(self._lagging_since_s, now_s) if is_lagging else math.inf
         if now_s >= self._lagging_since_s + _MIN_LAG_DURATION_S:
+            if now_s >= self._lagged_at_s + self._recovery_s:
+                self._recovery_s = _MIN_LAG_RECOVERY_S
+            elif now_s >= self._lagged_at_s + _MIN_LAG_INTERVAL_S:
+                self._recovery_s = min(2 * self._recovery_s, _MAX_LAG_RECOVERY_S)
             self._lagged_at_s = now_s
             self._frame_rate = own.frame_rate
 
     def compute_max_spare_rate(self, frame_rate: float, max_frame_rate: float, now_s: float) -> float:
-        recovered_fraction = ((now_s - self._lagged_at_s) / _LAG_RECOVERY_S) ** 2
+        recovered_fraction = ((now_s - self._lagged_at_s) / self._recovery_s) ** 2
         if recovered_fraction >= 1:
             return math.inf
         return max(0.0, self._frame_rate + recovered_fraction * max_frame_rate - frame_rate)
@@ -93,6 +104,7 @@ class MovePlanner:
     def __init__(self) -> None:
         self._recent_moves: collections.deque[_Move] = collections.deque()
         self._returns_planned_at_s = -math.inf
+        self._spare_since_s: dict[str, float] = {}  # by peer: since when it has had spare capacity during this excess
 
     def plan_moves(
         self, own: EdgeListing, peers: Sequence[EdgeListing], workers: Sequence[WorkerLoad], now_s: float
@@ -101,7 +113,7 @@ class MovePlanner:
         edges = [own, *peers]
         total_excess_rate = sum(edge.excess_frame_rate for edge in edges)
         share = own.excess_frame_rate / total_excess_rate if total_excess_rate else 1.0
-        available_rates = {peer.name: share * peer.spare_frame_rate for peer in peers}
+        available_rates = {name: share * rate for name, rate in self._confirm_spare_rates(own, peers, now_s).items()}
         available_rates[own.name] = own.spare_frame_rate  # of its other workers
         while self._recent_moves and now_s >= self._recent_moves[0].asked_at_s + _LISTING_DELAY_S:
             self._recent_moves.popleft()
@@ -128,6 +140,17 @@ class MovePlanner:
             )
             for worker in workers
         ]
+
+    def _confirm_spare_rates(self, own: EdgeListing, peers: Sequence[EdgeListing], now_s: float) -> dict[str, float]:
+        """Edges notice the start and the end of a common overload at different times, which must move no device."""
+        rates = {peer.name: float(peer.spare_frame_rate) for peer in peers}
+        self._spare_since_s = {
+            name: self._spare_since_s.get(name, now_s) for name, rate in rates.items() if rate and own.excess_frame_rate
+        }
+        for peer in peers:
+            if now_s - peer.age_ms / 1000 < self._spare_since_s.get(peer.name, -math.inf) + _MEASUREMENT_DELAY_S:
+                rates[peer.name] = 0
+        return rates
 
     def _shed_excess(self, worker: WorkerLoad, own_name: str, available_rates: dict[str, float], now_s: float) -> None:
         excess_rate = -worker.spare_frame_rate

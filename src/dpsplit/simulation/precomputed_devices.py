@@ -107,7 +107,7 @@ class PrecomputedDevice:
             send_message=self._handle_message,
             call_at=call_at,
         )
-        self.driver._models._writer = LinkingModelWriter(runtime, model_directory)
+        self.driver.models._writer = LinkingModelWriter(runtime, model_directory)
         self.driver.machine.reports_controller_calls = False
         self.driver.trainer.start_up_s = 0
         self._training_times_s = self.driver.machine.training_times_s
@@ -127,7 +127,10 @@ class PrecomputedDevice:
             labels = self._scene.clip.labels[position] if self._has_labels else None
             self._training_frames.append(TrainingFrame(pixels, pixels, frame_index, labels))
         send_at_s = captured_at_s + RELEASE_WAIT_S
-        self.driver.handle_input(SlotDue(frame_index, timestamp_s, captured_at_s, send_at_s, self._get_cells))
+        next_slot_s = send_at_s + 1 / self.plan.fps
+        self.driver.handle_input(
+            SlotDue(frame_index, timestamp_s, captured_at_s, send_at_s, self._get_cells, 0, 0, next_slot_s)
+        )
 
     def _get_cells(self, sequence: int, cost: int) -> CleanCells:
         position = self._scene.locate_frame(round(self._timestamp_s * FRAME_RATE_HZ))

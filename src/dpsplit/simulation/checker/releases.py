@@ -72,6 +72,7 @@ def _check_other_datagrams(run: ProcessRun) -> None:
     has_declared_body = np.zeros(len(others), bool)
     for kind, bodies in (
         (Kind.HEARTBEAT, [b"", *map(encode_message, grants)]),
+        (Kind.CLOSE, [b""]),
         (Kind.IDLE_REASON, [reason.encode() for reason in (*Reason, NO_VIDEO_REASON)]),
     ):
         digests = np.array([*map(compute_body_digest, bodies)], np.uint64)

@@ -1,0 +1,185 @@
+"""Runs the devices' and edges' policies through faults on a virtual clock, against modelled workers and networks.
+
+The figures show what the policies cost, without the limits of any machine. `dpsplit simulate` measures real processes.
+"""
+
+import argparse
+import asyncio
+import csv
+import gzip
+import json
+import math
+import random
+import sys
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).parents[1]))
+
+from tests.support.virtual_fleet import FPS, Link, run_virtual_fleet
+
+EDGE_COUNT = 24
+TRACE_INTERVAL_S = 0.2
+
+
+def summarize_run(fleet, start_s, cameras=None):
+    """Return the figures of the time since `start_s`, at which the fleet's counts were reset."""
+    duration_s = fleet.now_s - start_s
+    seconds = range(min(10, int(duration_s)))
+    camera_minutes = len(fleet.cameras) * duration_s / 60
+    return {
+        "on_time_percent": round(100 * fleet.measure_on_time_fraction(start_s, cameras=cameras), 2),
+        "on_time_percent_by_second": [
+            round(100 * fleet.measure_on_time_fraction(start_s + index, start_s + index + 1, cameras), 1)
+            for index in seconds
+        ],
+        "sessions_per_camera_minute": round(fleet.opened_count / camera_minutes, 3),
+        "attempts_per_camera_minute": round(fleet.attempt_count / camera_minutes, 3),
+        "moves_per_camera": round(
+            sum(time_s > start_s for camera in fleet.cameras for time_s in camera.move_times_s) / len(fleet.cameras), 3
+        ),
+        "departures": {fault or "asked": count for fault, count in fleet.departure_counts.items()},
+        "per_release": {
+            name: round(count / fleet.datagram_counts["release"], 4)
+            for name, count in {**fleet.datagram_counts, "timer": fleet.timer_count}.items()
+            if name != "release"
+        },
+    }
+
+
+async def measure_recovery(fleet):
+    start_s = fleet.now_s
+    await asyncio.sleep(5)
+    return summarize_run(fleet, start_s)["on_time_percent_by_second"]
+
+
+async def run_healthy_fleet(fleet, options):
+    await fleet.start_districts([options.district_size] * EDGE_COUNT, capacity=2 * options.district_size)
+    start_s = fleet.now_s
+    await asyncio.sleep(10)
+    return summarize_run(fleet, start_s)
+
+
+async def kill_edges(fleet, options, count):
+    districts = await fleet.start_districts([options.district_size] * EDGE_COUNT, capacity=3 * options.district_size)
+    start_s = fleet.now_s
+    for edge in fleet.edges[:count]:
+        edge.kill()
+    while not all(camera.has_standby for camera in fleet.cameras) or fleet.now_s < start_s + 4:  # noqa: ASYNC110
+        await asyncio.sleep(0.1)
+    displaced = [camera for district in districts[:count] for camera in district]
+    lost_counts = sorted(camera.count_lost_frames(start_s - 1) for camera in displaced)
+    return summarize_run(fleet, start_s) | {
+        "lost_frames_median_max": [lost_counts[len(lost_counts) // 2], lost_counts[-1]],
+        "standby_s": round(fleet.now_s - start_s, 1),
+    }
+
+
+async def overload_district(fleet, options):
+    size = options.district_size
+    (district, *_) = await fleet.start_districts([6 * size] + [size] * (EDGE_COUNT - 1), capacity=8 * size)
+    for edge in fleet.edges[1:]:
+        edge.capacity = 2 * size
+    await asyncio.sleep(2 + random.random())
+    start_s = fleet.now_s
+    fleet.edges[0].capacity = 2 * size
+    utilizations = []
+    for _ in range(40):
+        await asyncio.sleep(1)
+        utilizations.append(round(fleet.edges[0].camera_count / fleet.edges[0].capacity, 2))
+    return summarize_run(fleet, start_s, district) | {"utilization_min_last": [min(utilizations), utilizations[-1]]}
+
+
+async def overload_fleet(fleet, options):
+    await fleet.start_districts([options.district_size] * EDGE_COUNT, capacity=2 * options.district_size)
+    start_s = fleet.now_s
+    for edge in fleet.edges:
+        edge.capacity = options.district_size / 1.6
+        await asyncio.sleep(0.02)
+    await asyncio.sleep(30)
+    result = summarize_run(fleet, start_s)
+    result["on_time_percent_of_capacity"] = round(160 * fleet.measure_on_time_fraction(start_s + 2), 1)
+    result["releases_per_capacity"] = round(1.6 * fleet.datagram_counts["release"] / len(fleet.cameras) / FPS / 30.5, 2)
+    for edge in fleet.edges:
+        edge.capacity = 2 * options.district_size
+    return result | {"recovery": await measure_recovery(fleet)}
+
+
+async def delay_fleet(fleet, options, delay_s):
+    await fleet.start_districts([options.district_size] * EDGE_COUNT, capacity=2 * options.district_size)
+    start_s = fleet.now_s
+    for camera in fleet.cameras:
+        camera.network.get_delay_s = lambda edge, time_s: delay_s * (time_s < start_s + 60)
+    await asyncio.sleep(60)
+    return summarize_run(fleet, start_s) | {"recovery": await measure_recovery(fleet)}
+
+
+async def stall_cameras(fleet, options):
+    await fleet.start_districts([options.district_size] * EDGE_COUNT, capacity=2 * options.district_size)
+    start_s = fleet.now_s
+    for camera in random.sample(fleet.cameras, round(0.3 * len(fleet.cameras))):
+        camera.network.stalled_until_s = start_s + 1
+    await asyncio.sleep(10)
+    return summarize_run(fleet, start_s)
+
+
+async def slow_down_host(fleet, options):
+    size = options.district_size
+    (district, *_) = await fleet.start_districts([4 * size] + [size] * 7, capacity=8 * size)
+    start_s = fleet.now_s
+    fleet.edges[0].host_capacity = 2.4 * size
+    utilizations = []
+    for _ in range(18):
+        await asyncio.sleep(10)
+        utilizations.append(round(fleet.edges[0].camera_count / fleet.edges[0].host_capacity, 2))
+    later_percent = round(100 * fleet.measure_on_time_fraction(start_s + 10, cameras=district), 2)
+    return summarize_run(fleet, start_s, district) | {"utilizations": utilizations, "after_10_s": later_percent}
+
+
+async def replay_trace(fleet, options):
+    with gzip.open(options.trace, "rt") as lines:
+        round_trips_s = [float(row["round_trip_ms"] or math.inf) / 1000 for row in csv.DictReader(lines)]
+    await fleet.start_districts([options.district_size] * EDGE_COUNT, capacity=2 * options.district_size)
+    start_s = fleet.now_s
+    duration_s = 60
+    samples_s = []
+    for camera in fleet.cameras:
+        first_index = random.randrange(len(round_trips_s) - 1000)
+        part_s = round_trips_s[first_index : first_index + 1000]
+        samples_s += part_s[: round(duration_s / TRACE_INTERVAL_S)]
+        camera.network = Link(0, 0)
+        camera.network.get_delay_s = lambda edge, time_s, part_s=part_s: part_s[
+            int((time_s - start_s) / TRACE_INTERVAL_S)
+        ]
+    await asyncio.sleep(duration_s)
+    below_percent = round(100 * sum(sample_s <= 0.11 for sample_s in samples_s) / len(samples_s), 2)
+    return summarize_run(fleet, start_s) | {"round_trips_within_110_ms_percent": below_percent}
+
+
+CASES = {
+    "healthy": (run_healthy_fleet,),
+    "one_edge_dies": (kill_edges, 1),
+    "half_of_the_edges_die": (kill_edges, EDGE_COUNT // 2),
+    "hot_district": (overload_district,),
+    "overload": (overload_fleet,),
+    "half_late": (delay_fleet, 0.064),
+    "fifth_late": (delay_fleet, 0.049),
+    "stall": (stall_cameras,),
+    "slow_host": (slow_down_host,),
+    "trace": (replay_trace,),
+}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="*", help=f"of {', '.join(CASES)}; by default all")
+    parser.add_argument("--district-size", type=int, default=50)
+    parser.add_argument("--trace", type=Path, help="a compressed table with a round_trip_ms column, at 5 rows/s")
+    parser.add_argument("--seed", type=int, default=0)
+    options = parser.parse_args()
+    for name in options.cases or [name for name in CASES if name != "trace" or options.trace]:
+        scenario, *arguments = CASES[name]
+        print(json.dumps({name: run_virtual_fleet(scenario, options, *arguments, seed=options.seed)}), flush=True)
+
+
+if __name__ == "__main__":
+    main()

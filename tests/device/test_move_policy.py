@@ -1,0 +1,138 @@
+"""Whole fleets of the product's devices and balancers, through faults on a virtual clock."""
+
+import asyncio
+import math
+
+import pytest
+
+from tests.support.virtual_fleet import Link, run_virtual_fleet
+
+
+def test_healthy_fleet_stays_at_home_and_sends_few_heartbeats():
+    async def run_scenario(fleet):
+        await fleet.start_districts([8, 6, 4], capacity=20)
+        start_s = fleet.now_s
+        await asyncio.sleep(10)
+        assert fleet.measure_on_time_fraction(start_s) == 1 and fleet.attempt_count == 0
+        assert [edge.camera_count for edge in fleet.edges] == [8, 6, 4]
+        assert sum(fleet.datagram_counts.values()) < 1.02 * fleet.datagram_counts["release"]
+
+    run_virtual_fleet(run_scenario)
+
+
+def test_dead_edge_costs_three_frames_and_gets_its_cameras_back_without_polls():
+    async def run_scenario(fleet):
+        district, *_ = await fleet.start_districts([20, 2, 2], capacity=40)
+        start_s = fleet.now_s
+        fleet.edges[0].kill()
+        await asyncio.sleep(10)
+        assert all(camera.has_standby for camera in fleet.cameras)
+        fleet.reset_counts()
+        await asyncio.sleep(15)
+        assert fleet.attempt_count == 0
+        fleet.edges[0].start()
+        await asyncio.sleep(15)
+        assert fleet.edges[0].camera_count == len(district)
+        assert max(camera.count_lost_frames(start_s - 1) for camera in district) <= 3
+
+    run_virtual_fleet(run_scenario)
+
+
+def test_fleet_recovers_from_the_loss_of_half_of_24_edges_without_an_accountant():
+    async def run_scenario(fleet):
+        await fleet.start_districts([4] * 24, capacity=20)
+        start_s = fleet.now_s
+        fleet.has_accountant = False
+        for edge in fleet.edges[:12]:
+            edge.kill()
+        await asyncio.sleep(10)
+        assert fleet.measure_on_time_fraction(start_s + 3) == 1
+        assert all(camera.has_standby for camera in fleet.cameras) and fleet.list_count == 0
+
+    run_virtual_fleet(run_scenario)
+
+
+def test_hot_edge_sheds_its_excess_and_no_more():
+    async def run_scenario(fleet):
+        await fleet.start_districts([60, 2, 2, 2], capacity=80)
+        start_s = fleet.now_s
+        fleet.edges[0].capacity = 20
+        await asyncio.sleep(5)
+        assert fleet.measure_on_time_fraction(start_s + 3) > 0.99
+        fleet.reset_counts()
+        await asyncio.sleep(22)
+        assert 14 <= fleet.edges[0].camera_count <= 17
+        assert fleet.attempt_count == 0
+
+    run_virtual_fleet(run_scenario)
+
+
+@pytest.mark.parametrize("fault", ["overload", "delay"])
+def test_uniform_lateness_opens_no_session_and_ends_with_its_cause(fault):
+    def set_fault(fleet, is_active):
+        for edge in fleet.edges:
+            edge.capacity = 10 if is_active and fault == "overload" else 32
+        for camera in fleet.cameras:
+            camera.network.get_delay_s = lambda *_: 0.064 * (is_active and fault == "delay")
+
+    async def run_scenario(fleet):
+        await fleet.start_districts([16] * 3, capacity=32)
+        start_s = fleet.now_s
+        set_fault(fleet, is_active=True)
+        await asyncio.sleep(20)
+        assert 0.45 < fleet.measure_on_time_fraction(start_s + 2) < 0.7
+        set_fault(fleet, is_active=False)
+        await asyncio.sleep(5)
+        assert fleet.measure_on_time_fraction(start_s + 22) == 1
+        assert fleet.attempt_count == fleet.list_count == 0
+
+    run_virtual_fleet(run_scenario)
+
+
+def test_host_with_a_hidden_queue_sheds_load_and_does_not_take_it_back():
+    async def run_scenario(fleet):
+        await fleet.start_districts([30, 4, 4], capacity=80)
+        start_s = fleet.now_s
+        fleet.edges[0].host_capacity = 18
+        await asyncio.sleep(45)
+        assert fleet.measure_on_time_fraction(start_s + 12) > 0.999
+        assert 0 < fleet.edges[0].camera_count < 18
+
+    run_virtual_fleet(run_scenario)
+
+
+def test_cameras_behind_a_long_round_trip_keep_their_sessions():
+    async def run_scenario(fleet):
+        await fleet.start_districts([3, 3], capacity=20, create_link=lambda: Link(1.5, 1.6))
+        await asyncio.sleep(15)
+        fleet.reset_counts()
+        await asyncio.sleep(20)
+        assert fleet.attempt_count == 0 and fleet.datagram_counts["release"] == pytest.approx(6 * 20 * 15, abs=6)
+        assert all(camera.has_standby and len(camera.move_times_s) == 1 for camera in fleet.cameras)
+
+    run_virtual_fleet(run_scenario)
+
+
+def test_cameras_recover_from_an_outage_of_their_own_link():
+    async def run_scenario(fleet):
+        await fleet.start_districts([3, 3, 3], capacity=20)
+        end_s = fleet.now_s + 30
+        for camera in fleet.cameras:
+            camera.network.get_delay_s = lambda edge, time_s: math.inf if time_s < end_s else 0
+        await asyncio.sleep(45)
+        assert fleet.measure_on_time_fraction(end_s + 7) == 1
+        assert all(camera.has_standby for camera in fleet.cameras)
+
+    run_virtual_fleet(run_scenario)
+
+
+def test_stopping_edge_loses_no_frame_although_the_standby_stops_too():
+    async def run_scenario(fleet):
+        await fleet.start_districts([10, 10, 2], capacity=40)
+        start_s = fleet.now_s
+        for edge in fleet.edges[:2]:
+            edge.is_stopping = True
+        await asyncio.sleep(3)
+        assert fleet.edges[2].camera_count == 22 and fleet.measure_on_time_fraction(start_s) == 1
+
+    run_virtual_fleet(run_scenario)
