@@ -17,6 +17,7 @@ from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
 from dpsplit.protocol import budget_messages, messages
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import Signed, Signer
+from dpsplit.transport.network import Network
 from dpsplit.transport.runtime import Runtime
 
 from edge_load.generator import Send
@@ -25,7 +26,7 @@ from edge_load.workload import CAMERA
 
 @dataclass(frozen=True)
 class EdgeConnector:
-    """Each device has its own certificate, TLS handshake, signed grant, session key and UDP socket."""
+    """Each device has its own certificate, handshake, signed grant, session key and UDP socket."""
 
     directory: Path
     configuration: Configuration
@@ -50,12 +51,16 @@ class EdgeConnector:
         grant = budget_messages.Grant(device.name, time.time_ns() // 10**6, 2**60, key=key)
         return Signer(accountant.credentials).sign_statement(grant)
 
-    async def __call__(self, device_index: int, on_reply: Callable[[bytes], None]) -> Send:
+    async def open_session(self, device_index: int) -> messages.SessionTicket:
         runtime, edge = self.build_runtime(device_index), self.configuration.edges[0]
         request = messages.OpenSessionRequest(self.sign_grant(runtime), edge.name, CAMERA)
         ticket = await runtime.client.call_method(edge, messages.OPEN_SESSION, request, timeout_s=60)
         await runtime.client.close()
-        return runtime.network.open_channel(edge, ticket, on_reply, lambda: None).send_message
+        return ticket
+
+    async def __call__(self, device_index: int, on_reply: Callable[[bytes], None]) -> Send:
+        ticket = await self.open_session(device_index)
+        return Network().open_channel(self.configuration.edges[0], ticket, on_reply, lambda: None).send_message
 
 
 @contextlib.asynccontextmanager

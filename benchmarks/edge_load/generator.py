@@ -15,11 +15,11 @@ from dpsplit.device.device import RELEASE_WAIT_S
 from dpsplit.device.offload_queue import REPLY_TIMEOUT_S
 from dpsplit.device.overload_backoff import OverloadBackoff
 from dpsplit.launcher.roles import run_until_terminated
-from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, RequestHeader, Status
+from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, ReplyHeader, RequestHeader, Status
 
 import numpy as np
 
-from edge_load.workload import CLIP_COUNT, Workload, count_wrong_replies
+from edge_load.workload import CLIP_COUNT, REORDERED_KIND, Workload, count_wrong_replies
 
 MEAN_FPS = 15
 TIME_LIMIT_MS = round((REPLY_TIMEOUT_S - RELEASE_WAIT_S) * 1000)
@@ -132,12 +132,15 @@ async def _generate_load(connect, workload, fps, duration_s, has_backoff, time_l
     rows: dict[tuple[int, int], int] = {}  # by device index and sequence
     reply_times_s, statuses = [0.0] * len(schedule), [_UNANSWERED] * len(schedule)
     backoffs = {device_index: OverloadBackoff() for device_index in device_indexes}
+    address_tokens = dict.fromkeys(device_indexes, 0)
     answers = {device_index: [] for device_index in device_indexes[:_CHECKED_DEVICE_COUNT]}
 
     def receive_reply(device_index: int, plaintext: bytes) -> None:
-        kind, sequence, status, *_, is_reordered = REPLY_STRUCT.unpack_from(plaintext)
-        if kind == Kind.RELEASE:
-            row = rows[device_index, sequence]
+        reply = ReplyHeader._make(REPLY_STRUCT.unpack_from(plaintext))
+        status, is_reordered = reply.status, reply.kind == REORDERED_KIND
+        address_tokens[device_index] = reply.address_token
+        if reply.kind != Kind.HEARTBEAT:
+            row = rows[device_index, reply.sequence]
             reply_times_s[row], statuses[row] = time.monotonic(), status
             if status == Status.OVERLOADED:
                 backoffs[device_index].observe_refusal(reply_times_s[row])
@@ -163,7 +166,8 @@ async def _generate_load(connect, workload, fps, duration_s, has_backoff, time_l
         remaining_ms = max(0, int(time_limit_ms - lateness_s * 1000))
         header, release = workload.get_release(device_index, frame_index)
         rows[device_index, header.sequence] = row
-        senders[device_index](REQUEST_STRUCT.pack(*header._replace(remaining_ms=remaining_ms)) + release.payload)
+        header = header._replace(remaining_ms=remaining_ms, address_token=address_tokens[device_index])
+        senders[device_index](REQUEST_STRUCT.pack(*header) + release.payload)
         if lateness_s > 0.005 and row % 16 == 0:
             await asyncio.sleep(0)  # a generator that lags still reads its replies
     await asyncio.sleep(_DRAIN_S)

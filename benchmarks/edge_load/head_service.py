@@ -2,10 +2,10 @@
 
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.edge.sessions import MAX_SESSION_COUNT
-from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, RequestHeader, Status
+from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, ReplyHeader, RequestHeader, Status
 from dpsplit.tracking.head import Head, compile_head
 
-from edge_load.workload import reset_session, run_head
+from edge_load.workload import REORDERED_KIND, reset_session, run_head
 
 
 class HeadService:
@@ -29,9 +29,9 @@ class HeadService:
         bodies = dict(
             zip(indexes, run_head(self._head, self._spec, *zip(*rows, strict=True)) if rows else (), strict=True)
         )
-        # HTTP connections can reorder a device's releases. The last field marks those that the head has not run.
+        # HTTP connections can reorder a device's releases.
+        kinds = [Kind.RELEASE if index in bodies else REORDERED_KIND for index in range(len(headers))]
         return [
-            REPLY_STRUCT.pack(Kind.RELEASE, header.sequence, Status.OK, 0, 0, 0, 0, 0, 0, 0, index not in bodies)
-            + bodies.get(index, b"")
-            for index, header in enumerate(headers)
+            REPLY_STRUCT.pack(*ReplyHeader(kind, header.sequence, Status.OK, 0, 0, 0, 0)) + bodies.get(index, b"")
+            for index, (kind, header) in enumerate(zip(kinds, headers, strict=True))
         ]

@@ -15,7 +15,7 @@ from dpsplit.detector.replies import get_activity
 from dpsplit.detector.spec import ModelSpec
 from dpsplit.evaluation.footage import FIXED_WARM_UP_S, MOVING_WARM_UP_S, build_footage_view
 from dpsplit.privacy.controller import NoiseController
-from dpsplit.privacy.emission import select_cells
+from dpsplit.privacy.emission import Observation, select_cells
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
@@ -29,10 +29,13 @@ from dpsplit.tracking.head import Head, compile_head
 import numpy as np
 
 _MIN_FLUSH_GAP_S = 1.5
+REORDERED_KIND = 255  # of a competing server's reply to a release that its head has not run
 CLIP_COUNT = 32
 CLIP_FRAME_COUNT = 300
 # Clip i of the fixed and of the moving cameras has objects in view for the fraction (i + 1) ** -skew of the time.
 ACTIVITY_SKEWS = {"uneven": 1, "busy": 0}
+TRAFFIC_NAMES = (*ACTIVITY_SKEWS, "crowded")
+_CROWD_SIZE = 40
 CAMERA = CameraDescription(FRAME_WIDTH, FRAME_HEIGHT, 1.0, float(FRAME_RATE_HZ), DEFAULT_PROFILE_NAME, "0")
 LAYOUT = CameraLayout(
     (Line("across", ((0.5, 1), (0.5, 0))), Line("along", ((0, 0.7), (1, 0.7)))),
@@ -69,6 +72,9 @@ def build_workload(traffic: str) -> Workload:
     """Half of the cameras move."""
     model = load_packaged_model()
     compile_head(model.spec)
+    if traffic == "crowded":
+        recordings = [_record_crowd(model.spec) for _ in range(CLIP_COUNT)]
+        return Workload(model.spec, get_digest_prefix(model.digest), recordings)
     jobs = [
         (index % 2 == 1, (index // 2 + 1) ** -ACTIVITY_SKEWS[traffic], random.randrange(2**31))
         for index in range(CLIP_COUNT)
@@ -95,6 +101,22 @@ def _record_clip(is_moving: bool, activity: float, seed: int) -> Recording:
         releases.append(release)
     occupied_fraction = np.mean([len(labels) > 0 for labels in clip.labels[warm_up_count:]])
     return Recording(releases[warm_up_count:], float(occupied_fraction))
+
+
+def _record_crowd(spec: ModelSpec) -> Recording:
+    """Return the releases of people who walk back and forth, at the profile's cap."""
+    generator = np.random.default_rng()
+    size = np.array([FRAME_WIDTH, FRAME_HEIGHT])
+    origins = generator.uniform(0.15, 0.85, (_CROWD_SIZE, 2)) * size
+    phases = generator.uniform(0, 2 * np.pi, (_CROWD_SIZE, 1))
+    half_sizes = generator.uniform(0.02, 0.04, (_CROWD_SIZE, 1)) * FRAME_WIDTH * [1, 2.2]
+    releases = []
+    for index in range(CLIP_FRAME_COUNT):
+        centers = origins + np.sin(phases + 2 * np.pi * index / CLIP_FRAME_COUNT) * size * [0.12, 0.02]
+        boxes = np.hstack([centers - half_sizes, centers + half_sizes, np.tile([0.9, 0], (_CROWD_SIZE, 1))])
+        cells = select_cells(Observation(boxes.astype(np.float32)), layout=spec.layout, sequence=index + 1)
+        releases.append(create_release(cells, cost=LIMITS.cap, layout=spec.layout))
+    return Recording(releases, 1.0)
 
 
 def create_head(session_count: int, first_track_id: int = 0) -> Head:

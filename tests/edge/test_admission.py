@@ -1,6 +1,7 @@
 import time
 
 import numpy as np
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -11,30 +12,47 @@ from dpsplit.protocol.datagrams import REQUEST_DTYPE
 from tests.support.camera_description import CAMERA
 
 
-@given(st.lists(st.tuples(st.integers(0, 9), st.integers(1, 2)), max_size=60))
-def test_chunks_keep_each_session_in_order_and_serve_the_own_district_first(requests):
+def create_session():
     table = SessionTable()
-    table.records["is_from_other_district"][5:] = True
-    session_ids, spec_indexes = np.array(requests, np.int64).reshape(-1, 2).T
-    chunks = list(admission.split_into_chunks(table, session_ids, spec_indexes, max_chunk_size=4))
-    order = [index for chunk in chunks for index in chunk]
-    assert sorted(order) == list(range(len(requests)))
-    own_count = np.count_nonzero(session_ids < 5)
-    assert table.records["is_from_other_district"][session_ids[order[own_count + 3 :]]].all()
-    for chunk in chunks:
-        assert 0 < len(chunk) <= 4
-        assert len(set(spec_indexes[chunk])) == 1
-    for session_id in set(session_ids):
-        assert [index for index in order if session_ids[index] == session_id] == np.flatnonzero(
-            session_ids == session_id
-        ).tolist()
+    table.add_session(AddSession(0, bytes(32), "camera", 1, 0, CAMERA, False, 0))
+    return table.records[0]
 
 
-def test_overload_keeps_timely_releases_then_the_own_district_and_then_the_newest():
-    table, session_ids = SessionTable(), np.arange(6)
-    table.records["is_from_other_district"][[1, 3, 4]] = True
-    is_selected = admission.select_releases(table, session_ids, session_ids == 5, max_count=3)
-    assert np.flatnonzero(is_selected).tolist() == [0, 2, 4]
+def compute_remaining_times_ms(timestamps_ms, arrivals_ms):
+    session = create_session()
+    return [
+        round(1000 * admission.compute_deadline(session, timestamp_ms, 70, 1000 + arrival_ms / 1000))
+        - 10**6
+        - arrival_ms
+        for timestamp_ms, arrival_ms in zip(timestamps_ms, arrivals_ms, strict=True)
+    ]
+
+
+def test_releases_of_a_stalled_link_are_late():
+    timestamps_ms = range(0, 4000, 100)
+    arrivals_ms = [3000 if 2000 <= time_ms < 3000 else time_ms for time_ms in timestamps_ms]
+    remaining_times_ms = compute_remaining_times_ms(timestamps_ms, arrivals_ms)
+    assert max(remaining_times_ms[20:29]) < 0
+    assert set(remaining_times_ms[:20] + remaining_times_ms[30:]) == {70}
+
+
+@pytest.mark.parametrize(
+    ("timestamps_ms", "arrivals_ms"),
+    [
+        (range(0, 4000, 100), [100 * index + 45 * (index % 2) for index in range(40)]),
+        (range(0, 4000, 100), range(0, 400, 10)),
+        ([time_ms % 2**32 for time_ms in range(-2000, 2000, 100)], range(0, 4000, 100)),
+    ],
+    ids=["jitter", "fast_file", "wrap"],
+)
+def test_other_releases_keep_their_stated_time(timestamps_ms, arrivals_ms):
+    assert set(compute_remaining_times_ms(timestamps_ms, arrivals_ms)) == {70}
+
+
+def test_lasting_delay_becomes_the_usual_one():
+    timestamps_ms = range(0, 10_000, 100)
+    arrivals_ms = [time_ms + 500 * (time_ms > 1000) for time_ms in timestamps_ms]
+    assert compute_remaining_times_ms(timestamps_ms, arrivals_ms)[60:] == [70] * 40
 
 
 def test_capacity_is_reserved_before_the_first_release():
@@ -50,11 +68,10 @@ def test_capacity_is_reserved_before_the_first_release():
 @settings(deadline=None)
 @given(st.lists(st.integers(0, 150) | st.integers(0, 2**62 - 1), max_size=40))
 def test_each_recent_release_has_one_first_arrival(sequences):
-    table, seen, headers = SessionTable(), {0}, np.zeros(1, REQUEST_DTYPE)
-    table.add_session(AddSession(0, bytes(32), "camera", 1, 0, CAMERA, False, 0))
+    session, seen, headers = create_session(), {0}, np.zeros(1, REQUEST_DTYPE)
     for sequence in sequences:
         headers["sequence"] = sequence
         expected = admission.REORDERED if sequence not in seen and max(seen) - sequence < 64 else admission.REPEATED
-        (arrival,) = admission.record_releases(table.records, np.array([0]), np.array([0]), headers, 0.0)
+        arrival = admission.record_release(session, headers[0], 0.0)
         assert arrival == (admission.NEWEST if sequence > max(seen) else expected)
         seen.add(sequence)

@@ -1,5 +1,6 @@
 """One worker's datagram path on a real socket. The test calls `serve_batch`, so it decides what a batch holds."""
 
+import select
 import socket
 import time
 
@@ -9,11 +10,10 @@ import pytest
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from dpsplit.detector.frames import Letterbox
-from dpsplit.edge import admission, detection, load
+from dpsplit.edge import admission, detection
 from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput
 from dpsplit.edge.reporting.worker_feed import WorkerFeed
 from dpsplit.edge.secure_socket import SecureSocket
-from dpsplit.edge.served_models import ServedModels
 from dpsplit.edge.sessions import SessionTable
 from dpsplit.edge.worker_messages import AddSession, LoadModel
 from dpsplit.protocol import datagrams
@@ -36,11 +36,17 @@ def build_payload(session_id, sequence):
     return feed.build_payload(build_boxes([(30 + session_id + 2 * sequence, 100)]), sequence)
 
 
+def connect_socket(address):
+    client_socket = socket.socket(type=socket.SOCK_DGRAM)
+    client_socket.connect(address)
+    client_socket.settimeout(30)
+    return client_socket
+
+
 class Client:
     def __init__(self, address, session_id, key):
-        self.socket = socket.socket(type=socket.SOCK_DGRAM)
-        self.socket.connect(address)
-        self.socket.settimeout(30)
+        self.socket = connect_socket(address)
+        self.address_token = 0
         self._session_id, self._cipher, self._counter = session_id, AESGCM(key), 0
 
     def seal_message(self, plaintext):
@@ -50,7 +56,15 @@ class Client:
 
     def seal_release(self, sequence, body=None, **fields):
         header = RequestHeader(
-            Kind.RELEASE, sequence, MODEL.digest_prefix, COST, sequence * COST, 67 * sequence, 1, 150
+            Kind.RELEASE,
+            sequence,
+            MODEL.digest_prefix,
+            COST,
+            sequence * COST,
+            67 * sequence,
+            1,
+            150,
+            self.address_token,
         )
         body = build_payload(self._session_id, sequence) if body is None else body
         return self.seal_message(datagrams.REQUEST_STRUCT.pack(*header._replace(**fields)) + body)
@@ -61,25 +75,25 @@ class Client:
     def receive_reply(self):
         datagram, size = self.socket.recv(2000), datagrams.ENVELOPE_STRUCT.size
         plaintext = self._cipher.decrypt(datagrams.NONCE_PREFIX + datagram[:size], datagram[size:], None)
-        return ReplyHeader._make(datagrams.REPLY_STRUCT.unpack_from(plaintext)), plaintext[
-            datagrams.REPLY_STRUCT.size :
-        ]
+        header = ReplyHeader._make(datagrams.REPLY_STRUCT.unpack_from(plaintext))
+        self.address_token = header.address_token
+        return header, plaintext[datagrams.REPLY_STRUCT.size :]
 
 
 class Worker:
     def __init__(self, credentials):
         self.table, self.signer, self.clients = SessionTable(), Signer(credentials), []
-        self.secure_socket, self.models, self.feed = SecureSocket("127.0.0.1", 0), ServedModels(), WorkerFeed()
-        self.models.add_model(MODEL)
-        self.service = detection.DetectionService(
-            self.secure_socket, self.table, self.models, credentials.trust, self.feed
-        )
+        self.secure_socket, self.feed = SecureSocket("127.0.0.1", 0), WorkerFeed()
+        self.service = detection.DetectionService(self.secure_socket, self.table, credentials.trust, self.feed)
+        self.service.add_model(MODEL)
 
-    def add_client(self, session_id=0, is_from_other_district=False):
+    def add_client(self, session_id=0, is_from_other_district=False, covered_count=10):
         key, device_id = AESGCM.generate_key(256), f"camera-{session_id}"
         if session_id in self.table.sessions:
             self.feed.close_sessions([session_id])
-        self.table.add_session(AddSession(session_id, key, device_id, 1, 10 * COST, CAMERA, is_from_other_district, 0))
+        self.table.add_session(
+            AddSession(session_id, key, device_id, 1, covered_count * COST, CAMERA, is_from_other_district, 0)
+        )
         self.secure_socket.add_key(session_id, key)
         self.feed.open_session(session_id, device_id, 1, CAMERA)
         self.clients.append(Client(self.secure_socket.sockets[0].getsockname(), session_id, key))
@@ -90,6 +104,13 @@ class Worker:
         parts = decode_message(content, FeedOutput).frame_parts
         return [frame for part in parts for frame in decode_message(part, FramePart).frames]
 
+    def serve_requests(self):
+        """Return the number of requests, all of which are answered."""
+        request_count = self.service.serve_batch()
+        while self.service.waiting_count:
+            request_count += self.service.serve_batch()
+        return request_count
+
     def exchange_message(self, client, sequence, body=None, **fields):
         client.send_release(sequence, body, **fields)
         assert self.service.serve_batch() == 1
@@ -97,17 +118,30 @@ class Worker:
 
 
 @pytest.fixture
-def worker(deployment):
+def worker(deployment, clock):
     worker = Worker(deployment.build_runtime(Role.ACCOUNTANT).credentials)
     yield worker
     for open_socket in (*worker.secure_socket.sockets, *(client.socket for client in worker.clients)):
         open_socket.close()
 
 
+class Clock:
+    """Its wall time precedes the kernel's timestamps, so a request arrives when the worker reads it."""
+
+    def __init__(self):
+        self.now_s = time.monotonic()
+
+    def monotonic(self):
+        return self.now_s
+
+    def time(self):
+        return 0.0
+
+
 @pytest.fixture
-def without_time_limits(monkeypatch):
-    monkeypatch.setattr(detection, "_DEADLINE_MARGIN_S", -600)
-    monkeypatch.setattr(load, "MAX_BATCH_DURATION_S", 600)
+def clock(monkeypatch):
+    monkeypatch.setattr(detection, "time", Clock())
+    return detection.time
 
 
 def compute_expected_replies(sequences, session_id=0):
@@ -119,19 +153,19 @@ def compute_expected_replies(sequences, session_id=0):
     return [reply[:size].tobytes() for reply, size in zip(replies, sizes, strict=True)]
 
 
-def test_each_device_gets_the_replies_of_its_own_history(worker, without_time_limits):
+def test_each_device_gets_the_replies_of_its_own_history(worker):
     clients = [worker.add_client(index, index % 3 == 0) for index in range(150)]
     sequences = [[1 + index % 2, 3, 4, 5, 6, 7 + index % 2] for index in range(150)]
     for position in range(6):
         for client, client_sequences in zip(clients, sequences, strict=True):
             client.send_release(client_sequences[position])
-    assert worker.service.serve_batch() == 900
+    assert worker.serve_requests() == 900
     for index, client in enumerate(clients):
         replies = [client.receive_reply()[1] for _ in range(6)]
         assert replies == compute_expected_replies(sequences[index], index) and len(replies[-1]) > 1
 
 
-def test_retry_is_answered_and_leaves_the_history_unchanged(worker, without_time_limits):
+def test_retry_is_answered_and_leaves_the_history_unchanged(worker):
     client = worker.add_client()
     replies = [worker.exchange_message(client, sequence) for sequence in (1, 2, 3, 4, 5, 6, 6, 5, 7)]
     assert {header.status for header, _ in replies} == {Status.OK}
@@ -139,7 +173,7 @@ def test_retry_is_answered_and_leaves_the_history_unchanged(worker, without_time
     assert replies[-1][1] == compute_expected_replies(range(1, 8))[-1]
 
 
-def test_late_release_never_gets_the_reply_of_a_later_one(worker, without_time_limits):
+def test_late_release_never_gets_the_reply_of_a_later_one(worker):
     client = worker.add_client()
     *_, newest, reordered, expired = (worker.exchange_message(client, number) for number in (*range(1, 8), 9, 8, 2))
     assert newest[1] != b""
@@ -149,7 +183,7 @@ def test_late_release_never_gets_the_reply_of_a_later_one(worker, without_time_l
     ]
 
 
-def test_reused_session_identifier_gets_neither_the_stored_reply_nor_the_history(worker, without_time_limits):
+def test_reused_session_identifier_gets_neither_the_stored_reply_nor_the_history(worker):
     client = worker.add_client()
     stored_reply = [worker.exchange_message(client, sequence)[1] for sequence in range(1, 8)][-1]
     client = worker.add_client()
@@ -171,7 +205,7 @@ def test_reused_session_identifier_gets_neither_the_stored_reply_nor_the_history
         ({"digest_prefix": 7}, Status.UNKNOWN_MODEL),
     ],
 )
-def test_invalid_release_is_refused_with_its_reason(worker, without_time_limits, fields, expected_status):
+def test_invalid_release_is_refused_with_its_reason(worker, fields, expected_status):
     client = worker.add_client()
     worker.exchange_message(client, 1)
     header, body = worker.exchange_message(client, 2, **fields)
@@ -179,21 +213,61 @@ def test_invalid_release_is_refused_with_its_reason(worker, without_time_limits,
     assert worker.service.missing_digest_prefixes == ({7} if "digest_prefix" in fields else set())
 
 
-def test_time_in_the_socket_queue_counts_against_the_deadline_of_a_saturated_worker(worker, monkeypatch):
-    monkeypatch.setattr(load, "SATURATED_BATCH_DURATION_S", -1)
+def test_time_in_the_socket_buffer_counts_as_latency(worker, monkeypatch):
+    monkeypatch.setattr(detection, "time", time)
     client = worker.add_client()
     time.sleep(0.1)  # the kernel enables receive timestamps asynchronously
-    client.send_release(1, remaining_ms=40)
+    client.send_release(1)
     time.sleep(0.05)
     worker.service.serve_batch()
-    header, _ = client.receive_reply()
-    assert header.status in (Status.DEADLINE, Status.OVERLOADED)
-    assert header.edge_latency_ms >= 50
+    assert client.receive_reply()[0].edge_latency_ms >= 50
 
 
-def test_batch_beyond_the_time_limit_is_refused_explicitly(worker, monkeypatch):
-    monkeypatch.setattr(load, "MAX_BATCH_DURATION_S", 0)
-    assert worker.exchange_message(worker.add_client(), 1)[0].status == Status.OVERLOADED
+def test_replies_follow_the_newest_counter_to_another_address(worker):
+    client = worker.add_client()
+    old_token = worker.exchange_message(client, 1)[0].address_token
+    delayed_datagram = client.seal_release(2)
+    with client.socket as old_socket:
+        client.socket = connect_socket(old_socket.getpeername())
+        new_token = worker.exchange_message(client, 3)[0].address_token
+        old_socket.send(delayed_datagram)
+        assert worker.service.serve_batch() == 1
+        header, _ = client.receive_reply()
+        assert (header.sequence, header.address_token) == (2, new_token)
+        assert not select.select([old_socket], [], [], 0)[0]
+    assert 0 not in (old_token, new_token)
+
+
+def test_unverified_address_gets_no_more_bytes_than_it_sent(worker):
+    client = worker.add_client()
+    crowd = build_boxes([(20 + 24 * (index % 10), 50 + 70 * (index // 10)) for index in range(20)])
+    replies = [worker.exchange_message(client, index, feed.build_payload(crowd, index))[1] for index in range(1, 10)]
+    assert len(replies[-1]) > PAYLOAD_SIZE + datagrams.REQUEST_STRUCT.size
+    retry = {"sequence": 9, "body": feed.build_payload(crowd, 9)}
+    with client.socket as old_socket:
+        client.socket = connect_socket(old_socket.getpeername())
+    client.address_token = 0  # the old token equals the new one with a probability of 2^-16
+    for fields in ({"sequence": 0, "body": b"", "kind": Kind.HEARTBEAT}, retry):
+        sent_bytes = client.socket.send(client.seal_release(**fields, address_token=0))
+        worker.service.serve_batch()
+        assert len(client.socket.recv(2000, socket.MSG_PEEK)) <= sent_bytes
+        header, _ = client.receive_reply()
+    assert header.status == Status.UNVERIFIED_ADDRESS
+    assert worker.exchange_message(client, **retry)[1] == replies[-1]
+
+
+def test_dropped_requests_and_replies_are_counted(worker):
+    client = worker.add_client()
+    server_socket = worker.secure_socket.sockets[0]
+    server_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1)
+    with pytest.raises(OSError, match="not connected"):  # Linux still refuses all later sends
+        server_socket.shutdown(socket.SHUT_WR)
+    for sequence in range(1, 11):
+        client.send_release(sequence)
+    request_count = worker.serve_requests()
+    assert 0 < request_count < 10
+    assert worker.secure_socket.take_drop_counts() == (10 - request_count, request_count)
+    assert worker.secure_socket.take_drop_counts() == (0, 0)
 
 
 def test_only_a_later_grant_of_the_same_run_raises_the_covered_total(worker):
@@ -212,7 +286,7 @@ def test_only_a_later_grant_of_the_same_run_raises_the_covered_total(worker):
         assert header.covered_total == expected_count * COST
 
 
-def test_replayed_altered_truncated_and_foreign_datagrams_are_dropped(worker, without_time_limits):
+def test_replayed_altered_truncated_and_foreign_datagrams_are_dropped(worker):
     client, other_client = worker.add_client(0), worker.add_client(1)
     datagram = client.seal_release(1)
     client.socket.send(datagram)
@@ -237,7 +311,7 @@ def test_replayed_altered_truncated_and_foreign_datagrams_are_dropped(worker, wi
     assert worker.service.serve_batch() == 1
 
 
-def test_random_authentic_requests_are_all_answered(worker, without_time_limits):
+def test_random_authentic_requests_are_all_answered(worker):
     client, random = worker.add_client(), np.random.default_rng(0)
     for sequence in range(1, 150):
         fields = {
@@ -251,19 +325,18 @@ def test_random_authentic_requests_are_all_answered(worker, without_time_limits)
         assert header.sequence == sequence
 
 
-def test_flooding_device_is_limited_and_others_are_served(worker, without_time_limits):
+def test_flooding_device_is_limited_and_others_are_served(worker):
     flooding_client, client = worker.add_client(0), worker.add_client(1)
     for _ in range(admission.FLOOD_REQUEST_COUNT // 50 + 1):
         for _ in range(50):
             flooding_client.send_release(1)
-        worker.service.serve_batch()
+        worker.serve_requests()
     assert worker.service.status_counts[Status.OK] <= admission.MAX_REQUEST_COUNT
     assert worker.service.flooding_session_ids == {0}
     assert worker.exchange_message(client, 1)[0].status == Status.OK
 
 
-def test_release_without_remaining_time_enters_the_feed_once(worker, monkeypatch):
-    monkeypatch.setattr(detection, "FEED_DEADLINE_S", 600)
+def test_release_without_remaining_time_enters_the_feed_once(worker):
     client = worker.add_client()
     worker.take_watched_frames()
     for sequence in (1, 1, 2, 1, 4, 3, 3, 4):
@@ -272,7 +345,7 @@ def test_release_without_remaining_time_enters_the_feed_once(worker, monkeypatch
     assert sorted(frame.sequence for frame in worker.take_watched_frames()) == [1, 2, 3, 4]
 
 
-def test_release_without_an_epoch_is_answered_and_does_not_enter_the_feed(worker, without_time_limits):
+def test_release_without_an_epoch_is_answered_and_does_not_enter_the_feed(worker):
     client = worker.add_client()
     worker.take_watched_frames()
     replies = [worker.exchange_message(client, index, session_epoch=2 * (index > 6))[1] for index in range(1, 10)]
@@ -282,21 +355,21 @@ def test_release_without_an_epoch_is_answered_and_does_not_enter_the_feed(worker
     assert [frame.sequence for frame in worker.take_watched_frames()] == [7, 8, 9]
 
 
-def test_one_batch_serves_each_release_with_the_classes_of_its_own_version(worker, without_time_limits):
+def test_one_batch_serves_each_release_with_the_classes_of_its_own_version(worker):
     client, versions = worker.add_client(), [1, 1, 2, 2, 3, 3, 3, 3, 3, 3]
-    worker.models.add_model(LoadModel(2, 12, SPEC))
-    worker.models.add_model(LoadModel(3, 13, msgspec.structs.replace(SPEC, class_names=SPEC.class_names[::-1])))
+    worker.service.add_model(LoadModel(2, 12, SPEC))
+    worker.service.add_model(LoadModel(3, 13, msgspec.structs.replace(SPEC, class_names=SPEC.class_names[::-1])))
     worker.take_watched_frames()
     for sequence, version in enumerate(versions, start=1):
         client.send_release(sequence, digest_prefix=10 + version)
-    assert worker.service.serve_batch() == len(versions)
+    assert worker.serve_requests() == len(versions)
     worker.feed.close_sessions([0])
     frames = worker.take_watched_frames()
     assert [frame.model_version for frame in frames] == versions
     assert [frames[index].tracks[0].class_name for index in (3, 9)] == ["pedestrian", "vehicle"]
 
 
-def test_timestamps_wrap_around(worker, without_time_limits):
+def test_timestamps_wrap_around(worker):
     client = worker.add_client()
     timestamps_ms = (67 * np.arange(-3, 4) % datagrams.TIMESTAMP_MODULUS).tolist()
     replies = [worker.exchange_message(client, 1 + index, timestamp_ms=timestamps_ms[index])[1] for index in range(7)]

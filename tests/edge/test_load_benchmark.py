@@ -13,7 +13,8 @@ def test_each_trial_of_a_device_is_a_later_run(deployment, pytestconfig, monkeyp
     from edge_load.dpsplit_edge import EdgeConnector
 
     deployment.build_runtime(Role.ACCOUNTANT)  # issues its credentials
+    device = deployment.build_runtime(Role.DEVICE, "device-0")
     connector = EdgeConnector(None, deployment.configuration, [])
-    first_grant = connector.sign_grant("device-0")
+    first_grant = connector.sign_grant(device)
     time.sleep(0.01)
-    assert connector.sign_grant("device-0").incarnation > first_grant.incarnation
+    assert connector.sign_grant(device).incarnation > first_grant.incarnation

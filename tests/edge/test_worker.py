@@ -15,12 +15,12 @@ from dpsplit.privacy.levels import LEVEL_COSTS
 from dpsplit.protocol.datagrams import EdgeState, Kind, Status
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import CameraDescription
-from tests.edge.test_detection import MODEL, Client
+from tests.edge.test_detection import MODEL, Client, Clock
 from tests.support.camera_description import CAMERA
 
 
 def test_no_camera_description_or_release_ends_a_worker_or_makes_it_compile(deployment, monkeypatch):
-    monkeypatch.setattr(detection, "_DEADLINE_MARGIN_S", -600)
+    monkeypatch.setattr(detection, "time", Clock())
     random, trust = np.random.default_rng(0), deployment.build_runtime(Role.EDGE).credentials.trust
     worker = Worker(worker_messages.Start("127.0.0.1", 0, trust))
     worker.run_command(MODEL)

@@ -49,7 +49,7 @@ class RawSession:
         self.ticket, self.sequence, self.epoch, self._cipher = ticket, 0, 1, AESGCM(ticket.key)
         self.socket = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._address = address
-        self.first_spend = 0
+        self.first_spend = self._address_token = 0
 
     async def exchange_message(self, kind, body=b"", digest=b""):
         """Return the header of the reply, or None if there is none within a second."""
@@ -57,7 +57,8 @@ class RawSession:
         spend = self.first_spend + COST * self.sequence
         header = RequestHeader(kind, self.sequence, datagrams.get_digest_prefix(digest), COST, spend)
         envelope = datagrams.ENVELOPE_STRUCT.pack(datagrams.PROTOCOL_VERSION, self.ticket.session_id, self.sequence)
-        plaintext = datagrams.REQUEST_STRUCT.pack(*header._replace(session_epoch=self.epoch, remaining_ms=120)) + body
+        header = header._replace(session_epoch=self.epoch, remaining_ms=120, address_token=self._address_token)
+        plaintext = datagrams.REQUEST_STRUCT.pack(*header) + body
         self.socket.sendto(
             envelope + self._cipher.encrypt(datagrams.NONCE_PREFIX + envelope, plaintext, None), self._address
         )
@@ -69,6 +70,7 @@ class RawSession:
                     if (
                         reply := ReplyHeader(*datagrams.REPLY_STRUCT.unpack_from(plaintext))
                     ).sequence == header.sequence:
+                        self._address_token = reply.address_token
                         return reply
         return None
 

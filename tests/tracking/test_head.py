@@ -295,3 +295,15 @@ def test_result_has_the_whole_identifier_of_each_track(payloads, first_track_id)
     result = DetectionResult(75, 5, "offloaded", None, 1, b"", 0, boxes, 75, reply, class_names=SPEC.class_names)
     track_ids = {box.track_id for box in ResultFormat("camera", FULL_PICTURE, 0).convert_result(result, 5).boxes}
     assert set() < list_confirmed_ids(tracked) <= track_ids
+
+
+@pytest.mark.parametrize(("gap_count", "is_flagged"), [(1, False), (6, True)])
+def test_only_recurring_gaps_lower_the_frame_rate(gap_count, is_flagged):
+    intervals_ms = [67] * 150 + [12_000] * gap_count + [67] * 150
+    count = len(intervals_ms)
+    head = Head(1)
+    head.reset_session(0, fps=15, letterbox=FULL_PICTURE)
+    payloads = np.full((count, SPEC.layout.max_payload_size_bytes), 255, np.uint8)
+    columns = [0] * count, range(1, count + 1), np.cumsum(intervals_ms), [32000] * count
+    states = np.take(SCENE_STATES, head.process_releases(*columns, payloads, spec=SPEC).tracked.frames["state"])
+    assert ("low_frame_rate" in states) == is_flagged

@@ -7,11 +7,10 @@ import subprocess
 import sys
 from pathlib import Path
 
-import numpy as np
 import pytest
 
 from dpsplit.common.errors import UnavailableError
-from dpsplit.edge.batch_socket import BatchSocket
+from dpsplit.edge.batch_socket import BatchSocket, add_datagram, receive_datagrams, send_datagrams
 from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
@@ -78,8 +77,10 @@ def check_reply_comes_from_the_address_that_was_called(listen_host, addresses):
             clients[-1].bind(("fd00::1" if ":" in address else "10.9.0.1", 0))
             clients[-1].connect((address, server.sockets[0].getsockname()[1]))
             clients[-1].send(bytes(len(clients)))
-        sizes, _ = server.receive_batch()
-        server.send_batch(np.arange(len(sizes))[::-1], sizes[::-1])
+        arrays = server.arrays
+        for index in reversed(range(receive_datagrams(arrays)[0])):
+            add_datagram(arrays, arrays.incoming["route"][index], int(arrays.incoming_headers["length"][index]))
+        send_datagrams(arrays)
         for size, client in enumerate(clients, start=1):
             with client:
                 assert select.select([client], [], [], 10)[0] and len(client.recv(100)) == size

@@ -3,18 +3,24 @@
 import contextlib
 import functools
 import hashlib
+import inspect
 import logging
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
 
 import numba
+import numpy as np
 from numba.core.caching import FunctionCache
 
+_Result = TypeVar("_Result")
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 
 _PACKAGE_DIRECTORY = Path(__file__).parents[1]
+_INLINE_OPTIONS: dict[str, Any] = {"forceinline": True, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
+_SCALAR_TYPES = {int: numba.int64, float: numba.float64, bool: numba.boolean}
 
+_array_types: dict[tuple[object, ...], Any] = {}
 _logger = logging.getLogger(__name__)
 
 
@@ -64,3 +70,33 @@ def build_cached_compiler(source_patterns: Sequence[str], **options: Any) -> Cal
         return compiled
 
     return compile_function
+
+
+def build_inline_compiler(**options: Any) -> Callable[[_Function], _Function]:
+    """Return a decorator for functions that only compiled code calls. They are cached as parts of their callers."""
+    compile_function: Callable[[_Function], _Function] = numba.njit(**options, **_INLINE_OPTIONS)
+    return compile_function
+
+
+def _find_type(value: Any) -> Any:
+    """Return `numba.typeof(value)`, which takes about a millisecond for each array of records."""
+    if isinstance(value, tuple):
+        return numba.types.BaseTuple.from_types(list(map(_find_type, value)), type(value))
+    if not isinstance(value, np.ndarray):
+        return numba.typeof(value)
+    key = value.dtype, value.ndim, value.flags.c_contiguous, value.flags.f_contiguous, value.flags.writeable
+    if key not in _array_types:
+        _array_types[key] = numba.typeof(value)
+    return _array_types[key]
+
+
+def bind_arguments(function: Callable[..., _Result], *arguments: object) -> Callable[..., _Result]:
+    """Compile `function` for its first `arguments`, like `functools.partial` without Numba's dispatch at each call.
+
+    The remaining parameters must be annotated as int, float or bool. With cold processor caches, the dispatch takes
+    about 1 microsecond per array, and a record that is not in an array takes 80 (journal/edge-batch-cost.md).
+    """
+    dispatcher: Any = function
+    parameters = list(inspect.signature(dispatcher.py_func).parameters.values())[len(arguments) :]
+    signature = (*map(_find_type, arguments), *(_SCALAR_TYPES[parameter.annotation] for parameter in parameters))
+    return functools.partial(dispatcher.compile(signature), *arguments)

@@ -2,14 +2,12 @@
 
 import ctypes
 import ctypes.util
-from typing import Any
 
-import llvmlite.binding
 import numpy as np
 from numba import types
 from numpy.typing import NDArray
 
-from dpsplit.edge.compilation import compile_cached
+from dpsplit.edge.compilation import bind_symbol, compile_cached
 from dpsplit.protocol.datagrams import ENVELOPE_STRUCT, NONCE_PREFIX, TAG_BYTES
 
 NONCE_BYTES = len(NONCE_PREFIX) + ENVELOPE_STRUCT.size
@@ -23,17 +21,12 @@ _libcrypto.EVP_CIPHER_CTX_free.argtypes = [ctypes.c_void_p]
 _libcrypto.EVP_CipherInit_ex.argtypes = [*[ctypes.c_void_p] * 5, ctypes.c_int]
 
 
-def _bind_function(name: str, *argument_types: types.Type) -> Any:
-    """Numba can cache a caller of a named symbol, but not a caller of a ctypes function."""
-    llvmlite.binding.add_symbol(name, ctypes.cast(getattr(_libcrypto, name), ctypes.c_void_p).value)
-    return types.ExternalFunction(name, types.int32(*argument_types))
-
-
 _ADDRESS, _INT = types.intp, types.int32
-_initialize_cipher = _bind_function("EVP_CipherInit_ex", *[_ADDRESS] * 5, _INT)
-_update_cipher = _bind_function("EVP_CipherUpdate", *[_ADDRESS] * 4, _INT)
-_finalize_cipher = _bind_function("EVP_CipherFinal_ex", *[_ADDRESS] * 3)
-_control_cipher = _bind_function("EVP_CIPHER_CTX_ctrl", _ADDRESS, _INT, _INT, _ADDRESS)
+_initialize_cipher = bind_symbol(_libcrypto, "EVP_CipherInit_ex", *[_ADDRESS] * 5, _INT)
+_update_cipher = bind_symbol(_libcrypto, "EVP_CipherUpdate", *[_ADDRESS] * 4, _INT)
+_finalize_cipher = bind_symbol(_libcrypto, "EVP_CipherFinal_ex", *[_ADDRESS] * 3)
+_control_cipher = bind_symbol(_libcrypto, "EVP_CIPHER_CTX_ctrl", _ADDRESS, _INT, _INT, _ADDRESS)
+fill_random_bytes = bind_symbol(_libcrypto, "RAND_bytes", _ADDRESS, _INT)
 
 
 def create_context(key: bytes) -> int:

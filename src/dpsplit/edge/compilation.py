@@ -1,13 +1,44 @@
-"""Numba's options for this package. Unlike the head's functions, these may allocate arrays."""
+"""Numba's options for this package. Compiled functions allocate nothing, so they need no reference counts."""
 
-from dpsplit.common.compilation import build_cached_compiler
+import ctypes
+from typing import Any
 
-compile_cached = build_cached_compiler(
-    [
-        "edge/batch_cipher.py",
-        "edge/secure_socket.py",
-        "edge/sessions.py",
-        "protocol/datagrams.py",
-        "tracking/scene_states.py",
-    ]
+import llvmlite.binding
+from numba import types
+
+from dpsplit.common.compilation import build_cached_compiler, build_inline_compiler
+
+_OPTIONS: dict[str, Any] = {"_nrt": False, "error_model": "numpy"}
+_SOURCE_PATTERNS = (
+    "edge/admission.py",
+    "edge/batch_*.py",
+    "edge/compilation.py",
+    "edge/request_queue.py",
+    "edge/scheduling.py",
+    "edge/secure_socket.py",
+    "edge/sessions.py",
+    "edge/reporting/frame_gaps.py",
+    "edge/reporting/recent_replies.py",
+    "edge/reporting/stream_totals.py",
+    "edge/reporting/watched_rows.py",
+    "protocol/camera_layout.py",
+    "protocol/datagrams.py",
+    "protocol/feed_messages.py",
+    "tracking/*.py",
 )
+
+compile_cached = build_cached_compiler(_SOURCE_PATTERNS, **_OPTIONS)
+compile_inline = build_inline_compiler(**_OPTIONS)
+
+
+def bind_symbol(library: ctypes.CDLL, name: str, *argument_types: types.Type) -> Any:
+    """Return a C function with an `int` result. Numba can cache a caller of a named symbol, but not one of ctypes."""
+    llvmlite.binding.add_symbol(name, ctypes.cast(getattr(library, name), ctypes.c_void_p).value)
+    return types.ExternalFunction(name, types.int32(*argument_types))
+
+
+@compile_inline
+def copy_items(destination: Any, source: Any) -> None:
+    """Numba's assignment to a slice may allocate."""
+    for index in range(len(source)):
+        destination[index] = source[index]

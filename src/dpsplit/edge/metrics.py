@@ -8,7 +8,7 @@ from prometheus_client.registry import Collector
 
 from dpsplit.protocol.edge_messages import EdgeStatus
 
-_LATENCY_BOUNDS_MS = (5, 10, 20, 50, 100, 150)
+_LATENCY_BOUNDS_MS = (5, 10, 15, 20, 50, 100, 150)
 
 
 class EdgeCollector(Collector):
@@ -26,7 +26,16 @@ class EdgeCollector(Collector):
             ("problems", "Reasons why /healthz fails", len(status.problems)),
         ):
             yield GaugeMetricFamily(f"dpsplit_edge_{name}", description, value)
-        yield CounterMetricFamily("dpsplit_edge_replaced_workers", "Failed workers", status.replaced_worker_count)
+        for name, description, value in (
+            ("replaced_workers", "Failed workers", status.replaced_worker_count),
+            (
+                "dropped_requests",
+                "Datagrams that a full socket buffer lost",
+                status.dropped_request_count,
+            ),
+            ("dropped_replies", "Replies that the kernel refused to send", status.dropped_reply_count),
+        ):
+            yield CounterMetricFamily(f"dpsplit_edge_{name}", description, value)
         releases = CounterMetricFamily("dpsplit_edge_releases", "Releases by the reply's status", labels=["status"])
         for name, count in status.release_counts.items():
             releases.add_metric([name], count)

@@ -24,6 +24,8 @@ class ReleaseStatistics:
         self.status_counts = np.zeros(len(Status), np.int64)
         self.latency_counts = np.zeros(MAX_EDGE_LATENCY_MS + 1, np.int64)
         self.replaced_worker_count = 0
+        self.dropped_request_count = 0
+        self.dropped_reply_count = 0
 
     def add_report(self, report: WorkerReport) -> None:
         self.duration_s = time.monotonic() - self._started_at_s
@@ -32,6 +34,8 @@ class ReleaseStatistics:
             self._recent_counts.popleft()
         self.status_counts += report.status_counts
         self.latency_counts += report.latency_counts
+        self.dropped_request_count += report.dropped_request_count
+        self.dropped_reply_count += report.dropped_reply_count
 
     def list_problems(self) -> list[str]:
         counts = self.status_counts - (self._recent_counts[0][1] if self._recent_counts else 0)

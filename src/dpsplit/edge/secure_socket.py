@@ -1,13 +1,20 @@
-"""The edge's end of every datagram session of one worker: authentication, replay protection and encryption."""
+"""The edge's end of every datagram session of one worker: authentication, replay protection, addresses and encryption.
 
+Replies go to the source of a session's highest counter, so a session follows its device to another address, and a
+delayed datagram does not lead it back. Each new address gets a random token, which only replies to that address carry.
+A request that does not echo the token may have a forged source, so its reply must be no larger than itself.
+"""
+
+import itertools
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.edge.batch_cipher import NONCE_BYTES, create_context, decrypt_row, encrypt_row, free_context
-from dpsplit.edge.batch_socket import BatchSocket
-from dpsplit.edge.compilation import compile_cached
+from dpsplit.edge import batch_cipher, batch_socket
+from dpsplit.edge.batch_cipher import NONCE_BYTES
+from dpsplit.edge.batch_socket import ROUTE_DTYPE, BatchSocket, SocketArrays
+from dpsplit.edge.compilation import compile_inline, copy_items
 from dpsplit.edge.sessions import MAX_SESSION_COUNT
 from dpsplit.protocol.datagrams import (
     EDGE_COUNTER_BIT,
@@ -19,29 +26,62 @@ from dpsplit.protocol.datagrams import (
     REQUEST_DTYPE,
     TAG_BYTES,
 )
+from dpsplit.tracking.compilation import Array, Record
+from dpsplit.tracking.records import build_dtype
 
-_OVERHEAD_BYTES = ENVELOPE_DTYPE.itemsize + TAG_BYTES
-_MIN_REQUEST_BYTES = _OVERHEAD_BYTES + REQUEST_DTYPE.itemsize
+REQUEST_HEADER_BYTES = REQUEST_DTYPE.itemsize
 _REPLY_HEADER_BYTES = REPLY_DTYPE.itemsize
-_KEY_DTYPE = np.dtype([("context", np.intp), ("highest_counter", np.int64), ("counter_bits", np.int64)])
+_OVERHEAD_BYTES = ENVELOPE_DTYPE.itemsize + TAG_BYTES
+_TOKEN_COUNT = 2**16 - 1  # a device starts with the token 0, which is never valid
+_PEER_DTYPE = build_dtype(
+    context=np.intp,  # 0 without a session
+    key_number=np.int64,  # differs between the sessions that have had this identifier, and is 0 without one
+    highest_counter=np.int64,
+    counter_bits=np.int64,
+    address_token=np.int64,
+    route=ROUTE_DTYPE,
+)
 
 
-class Requests(NamedTuple):
-    """A batch's datagrams, one per row. The rows in `indexes` are authentic, and valid until the next batch."""
-
-    indexes: NDArray[np.intp]
-    session_ids: NDArray[np.intp]
-    headers: NDArray[np.void]
-    bodies: NDArray[np.uint8]
-    body_sizes: NDArray[np.int64]
-    arrival_times_s: NDArray[np.float64]
+class SecureArrays(NamedTuple):
+    socket: SocketArrays
+    peers: Array  # by session
+    request_envelopes: Array  # this and the next two are views of the socket's rows
+    reply_envelopes: Array
+    reply_headers: Array
+    scratch: Array
 
 
-def _view_records(rows: NDArray[np.uint8], offset: int, dtype: np.dtype[np.void]) -> NDArray[np.void]:
+def view_records(rows: NDArray[Any], offset: int, dtype: np.dtype[np.void]) -> NDArray[np.void]:
     return rows[:, offset : offset + dtype.itemsize].view(dtype)[:, 0]
 
 
-@compile_cached
+class SecureSocket(BatchSocket):
+    def __init__(self, host: str, port: int) -> None:
+        super().__init__(host, port)
+        self._peers = np.zeros(MAX_SESSION_COUNT, _PEER_DTYPE)
+        self._key_numbers = itertools.count(1)
+        self.secure_arrays = SecureArrays(
+            self.arrays,
+            self._peers,
+            request_envelopes=view_records(self.arrays.incoming_rows, len(NONCE_PREFIX), ENVELOPE_DTYPE),
+            reply_envelopes=view_records(self.arrays.outgoing_rows, len(NONCE_PREFIX), ENVELOPE_DTYPE),
+            reply_headers=view_records(self.arrays.outgoing_rows, NONCE_BYTES, REPLY_DTYPE),
+            scratch=np.zeros(1, np.int32),
+        )
+
+    def add_key(self, session_id: int, key: bytes) -> None:
+        self.remove_key(session_id)
+        # Counters start at 1, so the counter 0 counts as seen.
+        self._peers[session_id] = batch_cipher.create_context(key), next(self._key_numbers), 0, 1, 0, 0
+
+    def remove_key(self, session_id: int) -> None:
+        peer = self._peers[session_id]
+        batch_cipher.free_context(int(peer["context"]))
+        peer["context"] = peer["key_number"] = 0
+
+
+@compile_inline
 def add_to_window(highest: int, bits: int, number: Any) -> tuple[bool, int]:
     """Return whether `number` is new, and the window's next bits. Bit i is set if `highest - i` has been seen.
 
@@ -55,89 +95,65 @@ def add_to_window(highest: int, bits: int, number: Any) -> tuple[bool, int]:
     return True, bits | 1 << age
 
 
-@compile_cached
-def _decrypt_requests(
-    keys: Any, rows: NDArray[np.uint8], envelopes: Any, sizes: NDArray[np.int64], scratch: NDArray[np.int32]
-) -> NDArray[np.intp]:
-    is_authentic = np.zeros(len(sizes), np.bool_)
-    for index, size in enumerate(sizes):
-        envelope = envelopes[index]
-        if size < _MIN_REQUEST_BYTES or envelope.protocol_version != PROTOCOL_VERSION:
-            continue
-        if envelope.session_id >= len(keys) or envelope.counter >= EDGE_COUNTER_BIT:
-            continue
-        key, counter = keys[envelope.session_id], np.int64(envelope.counter)
-        is_new, bits = add_to_window(key.highest_counter, key.counter_bits, counter)
-        if key.context and is_new and decrypt_row(key.context, rows[index], size - _OVERHEAD_BYTES, scratch):
-            key.highest_counter, key.counter_bits = max(key.highest_counter, counter), bits
-            is_authentic[index] = True
-    return is_authentic.nonzero()[0]
+@compile_inline
+def _follow_source(peer: Record, route: Array, scratch: Array) -> None:
+    if not batch_socket.have_same_source(peer.route, route):
+        is_random = batch_cipher.fill_random_bytes(np.intp(scratch.ctypes.data), scratch.itemsize) == 1
+        if not is_random:
+            raise RuntimeError("OpenSSL's random generator has failed")
+        peer.address_token = 1 + scratch[0] % _TOKEN_COUNT
+    copy_items(peer.route, route)
 
 
-@compile_cached
-def _encrypt_replies(
-    keys: Any,
-    indexes: NDArray[np.intp],
-    request_envelopes: Any,
-    bodies: NDArray[np.uint8],
-    body_sizes: NDArray[np.int64],
-    rows: NDArray[np.uint8],
-    envelopes: Any,
-    scratch: NDArray[np.int32],
-) -> NDArray[np.int64]:
-    sizes = np.zeros(len(indexes), np.int64)
-    for position, index in enumerate(indexes):
-        envelopes[position] = request_envelopes[index]
-        envelope, row, size = envelopes[position], rows[position], _REPLY_HEADER_BYTES + body_sizes[position]
-        envelope.counter |= EDGE_COUNTER_BIT
-        for offset in range(body_sizes[position]):
-            row[NONCE_BYTES + _REPLY_HEADER_BYTES + offset] = bodies[position, offset]
-        if encrypt_row(keys[envelope.session_id].context, row, size, scratch):
-            sizes[position] = size + _OVERHEAD_BYTES
-    return sizes
+@compile_inline
+def open_request(arrays: SecureArrays, index: int) -> int:
+    """Decrypt an incoming row. Return the plaintext's size, or 0 for a short, unauthentic or replayed datagram."""
+    row = arrays.socket.incoming_rows[index]
+    envelope = arrays.request_envelopes[index]
+    size_bytes = arrays.socket.incoming_headers[index].length - _OVERHEAD_BYTES
+    if size_bytes < REQUEST_HEADER_BYTES or envelope.protocol_version != PROTOCOL_VERSION:
+        return 0
+    if envelope.session_id >= len(arrays.peers) or envelope.counter >= EDGE_COUNTER_BIT:
+        return 0
+    peer = arrays.peers[envelope.session_id]
+    counter = np.int64(envelope.counter)
+    is_new, bits = add_to_window(peer.highest_counter, peer.counter_bits, counter)
+    if not (peer.context and is_new and batch_cipher.decrypt_row(peer.context, row, size_bytes, arrays.scratch)):
+        return 0
+    peer.counter_bits = bits
+    if counter > peer.highest_counter:
+        peer.highest_counter = counter
+        _follow_source(peer, arrays.socket.incoming[index].route, arrays.scratch)
+    return int(size_bytes)
 
 
-class SecureSocket:
-    def __init__(self, host: str, port: int) -> None:
-        self._socket = BatchSocket(host, port)
-        self.sockets = self._socket.sockets
-        self._keys, self._scratch = np.zeros(MAX_SESSION_COUNT, _KEY_DTYPE), np.zeros(1, np.int32)
-        incoming_rows, outgoing_rows = self._socket.incoming_rows, self._socket.outgoing_rows
-        self._request_envelopes = _view_records(incoming_rows, len(NONCE_PREFIX), ENVELOPE_DTYPE)
-        self._request_headers = _view_records(incoming_rows, NONCE_BYTES, REQUEST_DTYPE)
-        self._request_bodies = incoming_rows[:, NONCE_BYTES + REQUEST_DTYPE.itemsize :]
-        self._reply_envelopes = _view_records(outgoing_rows, len(NONCE_PREFIX), ENVELOPE_DTYPE)
-        self.reply_headers = _view_records(outgoing_rows, NONCE_BYTES, REPLY_DTYPE)
+@compile_inline
+def is_reply_allowed(peer: Record, request: Record, request_body_bytes: int, reply_body_bytes: int) -> bool:
+    is_smaller = _REPLY_HEADER_BYTES + reply_body_bytes <= REQUEST_HEADER_BYTES + request_body_bytes
+    return bool(is_smaller or request.address_token == peer.address_token)
 
-    def add_key(self, session_id: int, key: bytes) -> None:
-        self.remove_key(session_id)
-        self._keys[session_id] = create_context(key), 0, 1  # counters start at 1
 
-    def remove_key(self, session_id: int) -> None:
-        free_context(int(self._keys["context"][session_id]))
-        self._keys["context"][session_id] = 0
+@compile_inline
+def start_reply(arrays: SecureArrays, session_id: int, counter: int, body: Array) -> int:
+    """Return an index into `reply_headers`. The caller fills that header, and then calls `seal_reply`.
 
-    def receive_requests(self) -> Requests:
-        """Read every queued datagram, and drop those that are short, unauthentic, replayed or of no session."""
-        lengths, arrival_times_s = self._socket.receive_batch()
-        sizes, envelopes = lengths.astype(np.int64), self._request_envelopes
-        return Requests(
-            indexes=_decrypt_requests(self._keys, self._socket.incoming_rows, envelopes, sizes, self._scratch),
-            session_ids=envelopes["session_id"][: len(sizes)].astype(np.intp),
-            headers=self._request_headers,
-            bodies=self._request_bodies,
-            body_sizes=sizes - _MIN_REQUEST_BYTES,
-            arrival_times_s=arrival_times_s,
-        )
+    A reply's nonce is its request's with the edge's bit set. The replay window accepts a counter once, so no nonce
+    repeats under a key as long as each request gets at most one reply, under the key of its own session.
+    """
+    peer = arrays.peers[session_id]
+    index = batch_socket.add_datagram(arrays.socket, peer.route[:], _OVERHEAD_BYTES + _REPLY_HEADER_BYTES + len(body))
+    envelope = arrays.reply_envelopes[index]
+    envelope.protocol_version = PROTOCOL_VERSION
+    envelope.session_id = session_id
+    envelope.counter = counter | EDGE_COUNTER_BIT
+    arrays.reply_headers[index].address_token = peer.address_token
+    copy_items(arrays.socket.outgoing_rows[index, NONCE_BYTES + _REPLY_HEADER_BYTES :], body)
+    return index
 
-    def send_replies(self, indexes: NDArray[np.intp], bodies: NDArray[np.uint8], body_sizes: NDArray[np.int64]) -> None:
-        """Answer the request `indexes[i]` with `reply_headers[i]` and `bodies[i]`. Each gets at most one reply.
 
-        A reply's nonce is its request's with the edge's bit set. The replay window accepts a counter once, so no nonce
-        repeats under a key.
-        """
-        rows, envelopes = self._socket.outgoing_rows, self._reply_envelopes
-        sizes = _encrypt_replies(
-            self._keys, indexes, self._request_envelopes, bodies, body_sizes, rows, envelopes, self._scratch
-        )
-        self._socket.send_batch(indexes, sizes)
+@compile_inline
+def seal_reply(arrays: SecureArrays, index: int) -> None:
+    size_bytes = arrays.socket.outgoing[index].length - _OVERHEAD_BYTES
+    context = arrays.peers[arrays.reply_envelopes[index].session_id].context
+    if not batch_cipher.encrypt_row(context, arrays.socket.outgoing_rows[index], size_bytes, arrays.scratch):
+        raise RuntimeError("OpenSSL has failed to encrypt a reply")

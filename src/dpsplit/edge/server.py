@@ -160,6 +160,8 @@ class _Edge:
             idle_devices=dict(rarest_first[:MAX_LISTED_IDLE_COUNT]),
             spare_frame_rate=self._balancer.compute_spare_frame_rate(),
             replaced_worker_count=statistics.replaced_worker_count,
+            dropped_request_count=statistics.dropped_request_count,
+            dropped_reply_count=statistics.dropped_reply_count,
             problems=self._list_problems(),
         )
 

@@ -39,8 +39,11 @@ _RECORD_DTYPE = np.dtype(
         ("sequence_bits", np.int64),
         ("last_spend", np.uint64),
         ("last_release_s", np.float64),
-        # A decaying maximum, which follows the link's round trip and ignores a release that left its device late.
-        ("remaining_ms", np.int64),
+        ("highest_sequence", np.int64),  # of the valid releases that have arrived
+        ("last_arrival_s", np.float64),  # this and the next: see admission.compute_deadline
+        ("deadline_offset_s", np.float64),
+        ("late_pass", np.int64),  # the scheduler's latest pass in which a late release of this session waited
+        ("skipped_pass", np.int64),  # the same for a release of another specification than the chunk's
         ("fps", np.float64),
         ("start_s", np.float64),
         ("measured_frame_rate", np.float64),  # of the requests in the previous rate window
@@ -56,6 +59,7 @@ class SessionTable:
         self.sessions: dict[int, AddSession] = {}
         self._idle_reasons: dict[int, tuple[str, float]] = {}  # the latest one of each session, with its time
         self.records = np.zeros(MAX_SESSION_COUNT, _RECORD_DTYPE)
+        self._end_id = 0  # no session has had this identifier, or a higher one
 
     def add_session(self, command: AddSession) -> None:
         self.sessions[command.session_id] = command
@@ -66,14 +70,21 @@ class SessionTable:
         record["is_from_other_district"], record["fps"] = command.is_from_other_district, command.camera.fps
         record["covered_total"], record["invited_round"] = command.covered_total, command.invited_round
         record["last_seen_s"] = record["start_s"] = time.monotonic()
-        record["last_release_s"], record["sequence_bits"] = -np.inf, 1  # sequences start at 1
+        record["last_release_s"] = record["deadline_offset_s"] = -np.inf
+        record["sequence_bits"] = 1  # sequences start at 1
+        self._end_id = max(self._end_id, command.session_id + 1)
 
     def remove_session(self, session_id: int) -> None:
         del self.sessions[session_id]
         self.records["is_open"][session_id] = False
 
     def list_session_ids(self) -> NDArray[np.intp]:
-        return self.records["is_open"].nonzero()[0]
+        return self.records["is_open"][: self._end_id].nonzero()[0]
+
+    def end_rate_window(self, duration_s: float) -> None:
+        records = self.records[: self._end_id]
+        records["measured_frame_rate"] = records["request_count"] / duration_s
+        records["request_count"] = 0
 
     def list_expired_ids(self, now_s: float) -> NDArray[np.intp]:
         session_ids, records = self.list_session_ids(), self.records

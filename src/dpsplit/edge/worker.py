@@ -1,5 +1,6 @@
 """A worker process: one core, one UDP socket, and the control process's commands."""
 
+import collections
 import gc
 import itertools
 import select
@@ -16,15 +17,16 @@ from dpsplit.edge.load import MIN_STALL_DURATION_S, compute_target_utilization
 from dpsplit.edge.reporting.exchange import FeedCommand
 from dpsplit.edge.reporting.worker_feed import WorkerFeed
 from dpsplit.edge.secure_socket import SecureSocket
-from dpsplit.edge.served_models import ServedModels
 from dpsplit.edge.sessions import SessionTable
 from dpsplit.edge.warm_up import measure_head_duration_s
 from dpsplit.edge.worker_messages import WorkerReport
 from dpsplit.protocol.datagrams import EdgeState
 
+# The least time between the starts of two batches, unless releases wait. Half of it would cost 2% of a core more.
+_BATCH_INTERVAL_S = 0.004
 # An idle worker wakes this often, so that it notices its own stalls.
 _POLL_TIMEOUT_S = 0.02
-_MAX_COMMAND_COUNT = 256
+_MAX_OPENING_DURATION_S = 0.002  # further sessions are opened after the next batch
 # A running control process collects a report twice a second. A hung one applies no policy and delivers no feed.
 _COMMAND_TIMEOUT_S = 6.0
 # A worker learns of no stop or revocation then, so it closes the sessions that have not moved. This counts rate
@@ -35,10 +37,11 @@ _ANSWER_BUFFER_BYTES = 2**22  # a larger answer blocks the worker until the cont
 
 class Worker:
     def __init__(self, start: worker_messages.Start) -> None:
-        self._table, self._models, self._feed = SessionTable(), ServedModels(), WorkerFeed()
+        self._table = SessionTable()
+        self._feed = WorkerFeed()
         self._socket = SecureSocket(start.host, start.port)
-        self.service = DetectionService(self._socket, self._table, self._models, start.trust, self._feed)
-        self.service.compile_kernels()
+        self.service = DetectionService(self._socket, self._table, start.trust, self._feed)
+        self._commands: collections.deque[worker_messages.Command] = collections.deque()
         self.service.load.set_head_duration(measure_head_duration_s())
         self._closed_session_ids: list[int] = []
         self._unreached_session_count = 0
@@ -51,33 +54,58 @@ class Worker:
         poller = select.poll()
         for readable_socket in (*self.sockets, parent.socket):
             poller.register(readable_socket, select.POLLIN)
-        load, end_s, end_cpu_time_s = self.service.load, time.monotonic(), time.thread_time()
+        service = self.service
+        parent_descriptor = parent.socket.fileno()
+        end_s = previous_start_s = time.monotonic()
+        end_cpu_time_s = time.thread_time()
+        has_work = False
         while not parent.is_closed:
-            poller.poll(_POLL_TIMEOUT_S * 1000)
-            wake_time_s, wake_cpu_time_s = time.monotonic(), time.thread_time()
-            for command in itertools.islice(parent.read_messages(is_blocking=False), _MAX_COMMAND_COUNT):
-                parent.send_message(self.run_command(command))
+            events = poller.poll(0 if has_work else _POLL_TIMEOUT_S * 1000)
             start_s = time.monotonic()
-            self.service.serve_batch()
-            if self.service.flooding_session_ids:
-                self._close_sessions(list(self.service.flooding_session_ids))
-                self.service.flooding_session_ids.clear()
-            if start_s >= self._window_start_s + admission.RATE_WINDOW_S:
-                self._end_rate_window(start_s)
-            now_s, cpu_time_s = time.monotonic(), time.thread_time()
-            load.record_batch(now_s - wake_time_s, cpu_time_s - wake_cpu_time_s)
+            start_cpu_time_s = time.thread_time()
+            for descriptor, _ in events:
+                if descriptor == parent_descriptor:
+                    self._commands.extend(itertools.chain.from_iterable(parent.read_messages(is_blocking=False)))
+            if self._commands:
+                parent.send_message(self._run_commands())
+            request_count = service.serve_batch() if events or has_work else 0
+            self._finish_batch(start_s)
+            now_s = time.monotonic()
+            cpu_time_s = time.thread_time()
+            service.load.record_batch(now_s - start_s, cpu_time_s - start_cpu_time_s)
             if now_s - end_s - (cpu_time_s - end_cpu_time_s) > _POLL_TIMEOUT_S + MIN_STALL_DURATION_S:
-                load.record_stall(now_s)
-            end_s, end_cpu_time_s = now_s, cpu_time_s
-            time.sleep(max(0.0, start_s + load.batch_interval_s - now_s))
+                service.load.record_stall(now_s)
+            has_work = bool(service.waiting_count or self._commands or self._feed.has_pending_layouts)
+            # At a low rate, sleeping would add a wake-up to each request, and gather no batch.
+            if request_count and not has_work and start_s - previous_start_s < 2 * _BATCH_INTERVAL_S:
+                time.sleep(max(0.0, start_s + _BATCH_INTERVAL_S - now_s))
+            end_s = now_s
+            end_cpu_time_s = cpu_time_s
+            previous_start_s = start_s
+
+    def _run_commands(self) -> list[object]:
+        """Return the answers of the commands that have run."""
+        end_s = time.monotonic() + _MAX_OPENING_DURATION_S
+        answers = [self.run_command(self._commands.popleft())]
+        while self._commands and (
+            time.monotonic() < end_s or type(self._commands[0]) is not worker_messages.AddSession
+        ):
+            answers.append(self.run_command(self._commands.popleft()))
+        return answers
+
+    def _finish_batch(self, now_s: float) -> None:
+        if self.service.flooding_session_ids:
+            self._close_sessions(list(self.service.flooding_session_ids))
+            self.service.flooding_session_ids.clear()
+        if self._feed.has_pending_layouts:
+            self._feed.apply_layouts()
+        if now_s >= self._window_start_s + admission.RATE_WINDOW_S:
+            self._end_rate_window(now_s)
 
     def _end_rate_window(self, now_s: float) -> None:
-        active_ids, _ = self._table.split_by_activity(now_s)
-        self.service.load.end_rate_window(now_s - self._window_start_s, self._table.records["remaining_ms"][active_ids])
-        self._table.records["measured_frame_rate"] = self._table.records["request_count"] / (
-            now_s - self._window_start_s
-        )
-        self._table.records["request_count"], self._window_start_s = 0, now_s
+        self.service.load.end_rate_window()
+        self._table.end_rate_window(now_s - self._window_start_s)
+        self._window_start_s = now_s
         self._close_sessions(self._table.list_expired_ids(now_s).tolist())
         if now_s - self._last_command_s > _COMMAND_TIMEOUT_S:
             self._table.records["edge_state"] = EdgeState.SHEDDING
@@ -86,6 +114,8 @@ class Worker:
             self._close_sessions(self._table.list_session_ids().tolist())
 
     def _close_sessions(self, session_ids: list[int]) -> None:
+        if not session_ids:
+            return
         self._feed.close_sessions(session_ids)
         self._closed_session_ids += session_ids
         self._unreached_session_count += int((~self._table.records["has_request"][session_ids]).sum())
@@ -108,9 +138,9 @@ class Worker:
             case worker_messages.SetInvitations():
                 self._table.records["invited_round"][command.session_ids] = command.round_numbers
             case worker_messages.LoadModel():
-                self._models.add_model(command)
+                self.service.add_model(command)
             case worker_messages.SetAnnouncement():
-                self.service.announcement = command
+                self.service.set_announcement(command)
             case worker_messages.SetAdvertisement():
                 self._table.set_advertisement(command)
                 self.service.load.target_utilization = compute_target_utilization(command.fleet_utilization)
@@ -124,6 +154,7 @@ class Worker:
         service, table, now_s = self.service, self._table, time.monotonic()
         active_ids, idle_reasons = table.split_by_activity(now_s)[0], table.list_idle_reasons(now_s)
         frame_rate = table.compute_reserved_frame_rate(now_s)
+        dropped_request_count, dropped_reply_count = self._socket.take_drop_counts()
         report = WorkerReport(
             closed_session_ids=self._closed_session_ids,
             # An identifier is reused only after this report, so its record is intact.
@@ -133,6 +164,8 @@ class Worker:
             missing_digest_prefixes=list(service.missing_digest_prefixes),
             status_counts=service.status_counts.tolist(),
             latency_counts=service.latency_counts.tolist(),
+            dropped_request_count=dropped_request_count,
+            dropped_reply_count=dropped_reply_count,
             has_reached_session=bool(table.records["has_request"][table.list_session_ids()].any()),
             active_session_count=len(active_ids),
             other_district_session_count=int(table.records["is_from_other_district"][active_ids].sum()),
@@ -152,10 +185,10 @@ class Worker:
 def run_worker(parent: ParentConnection) -> None:
     """Serve until the control process ends. Raise UnavailableError if the worker cannot start."""
     try:
-        worker = Worker(next(parent.read_messages()))
+        worker = Worker(*next(parent.read_messages()))
     except (DpsplitError, OSError) as error:
         raise UnavailableError(str(error)) from error
     gc.freeze()
     parent.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _ANSWER_BUFFER_BYTES)
-    parent.send_message(worker.sockets[0].getsockname()[1])
+    parent.send_message([worker.sockets[0].getsockname()[1]])
     worker.serve_forever(parent)

@@ -35,6 +35,7 @@ class WorkerClient:
         self._child = child
         self._end_reason = ""
         self._answers: collections.deque[asyncio.Future[Any]] = collections.deque()
+        self._unsent_commands: list[Start | Command] = []
         # For how long a command has waited without any answer. A pause of this process does not count.
         self.stall_duration_s = 0.0
 
@@ -44,8 +45,14 @@ class WorkerClient:
         if self._end_reason:
             self._answers[-1].cancel()
         else:
-            self._child.send_message(command)
+            if not self._unsent_commands:
+                asyncio.get_running_loop().call_soon(self._send_commands)
+            self._unsent_commands.append(command)
         return self._answers[-1]
+
+    def _send_commands(self) -> None:
+        self._child.send_message(self._unsent_commands)
+        self._unsent_commands = []
 
     async def run_command(self, command: Start | Command, *, max_stall_s: float) -> Any:
         """Return the answer. Raise UnavailableError if the worker ends or stalls; it may still run the command."""
@@ -60,8 +67,9 @@ class WorkerClient:
 
     async def read_answers(self, on_event: Callable[[Event], None]) -> None:
         try:
-            async for answer in self._child.read_messages():
-                self._answers.popleft().set_result(answer)
+            async for answers in self._child.read_messages():
+                for answer in answers:
+                    self._answers.popleft().set_result(answer)
                 self.stall_duration_s = 0.0
         except UnavailableError as error:
             self._end_reason = str(error)

@@ -1,4 +1,7 @@
-"""Messages between an edge's control process and its workers. A worker answers each command, in order."""
+"""Messages between an edge's control process and its workers. A worker answers each command, in order.
+
+Commands and answers travel in lists, so that many of them share a system call.
+"""
 
 from msgspec import Struct
 
@@ -90,6 +93,8 @@ class WorkerReport(Struct):
     missing_digest_prefixes: list[int] = []
     status_counts: list[int] = []
     latency_counts: list[int] = []
+    dropped_request_count: int = 0  # by the kernel, from a full socket buffer
+    dropped_reply_count: int = 0  # which the kernel refused: a full socket buffer, or no route
     # At present.
     has_reached_session: bool = False
     active_session_count: int = 0

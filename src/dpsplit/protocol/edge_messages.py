@@ -30,6 +30,8 @@ class EdgeStatus(Struct, frozen=True):
     idle_devices: dict[str, str] = {}  # the reasons of some of them, by device
     spare_frame_rate: int = 0
     replaced_worker_count: int = 0
+    dropped_request_count: int = 0  # by the kernel, from a worker's full socket buffer
+    dropped_reply_count: int = 0  # which the kernel refused: a full socket buffer, or no route
     problems: list[Problem] = []
 
 

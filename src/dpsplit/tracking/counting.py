@@ -39,6 +39,8 @@ _INITIAL_FRAME_COUNT = 5
 # Boxes are clipped to the picture, so a position can lie exactly on its border. Points on the border move outwards.
 _OUTSIDE_FRACTIONS = {0.0: -0.002, 1.0: 1.002}
 
+MAX_FRAME_ROW_COUNT = 4 * MAX_TRACK_COUNT * MAX_LINE_COUNT  # bounds one frame's crossings, and its occupants
+
 _LAYOUT_DTYPE = build_dtype(
     frame_count=np.int64,  # since the paths were discarded
     line_count=np.int64,
@@ -90,13 +92,24 @@ class Counts(NamedTuple):
     occupants: Array
 
 
+class CounterArrays(NamedTuple):
+    layouts: Array  # by session
+    paths: Array  # by session and slot
+
+
 class TrackCounter:
     """Counts confirmed tracks, except in frames in which the camera is covered or moved."""
 
     def __init__(self, session_count: int) -> None:
         self._layouts = np.zeros(session_count, _LAYOUT_DTYPE)
         self._paths = np.zeros((session_count, MAX_TRACK_COUNT), _PATH_DTYPE)
-        self._output = Counts(np.empty(4096, CROSSING_DTYPE), np.empty(4096, OCCUPANT_DTYPE))
+        self.arrays = CounterArrays(self._layouts, self._paths)
+        self._output = allocate_counts()
+
+    def clear_layout(self, session_id: int) -> None:
+        """Remove the session's lines and zones, and touch its pages, so that their faults delay no frame."""
+        self._layouts.view(np.uint8).reshape(len(self._layouts), -1)[session_id] = 0
+        self._paths.view(np.uint8)[session_id] = 0
 
     def set_layout(self, session_id: int, layout: CameraLayout, letterbox: Letterbox) -> None:
         """Replace the session's lines and zones, and forget the sides on which its tracks were."""
@@ -133,9 +146,13 @@ class TrackCounter:
         parts: list[Counts] = []
         start = 0
         while start < len(tracked.frames) or not parts:
-            start, *counts = _count_frames(self._layouts, self._paths, tracked, is_counted, start, self._output)
+            start, *counts = _count_frames(self.arrays, tracked, is_counted, start, self._output)
             parts.append(Counts(*(rows[:count].copy() for rows, count in zip(self._output, counts, strict=True))))
         return parts[0] if len(parts) == 1 else Counts(*map(np.concatenate, zip(*parts, strict=True)))
+
+
+def allocate_counts() -> Counts:
+    return Counts(np.empty(2 * MAX_FRAME_ROW_COUNT, CROSSING_DTYPE), np.empty(2 * MAX_FRAME_ROW_COUNT, OCCUPANT_DTYPE))
 
 
 def build_ending_frames(tracked: TrackedFrames) -> TrackedFrames:
@@ -363,29 +380,38 @@ def _find_zones(layout: Record, box: Array) -> int:
     return zone_bits
 
 
+@compile_inline
+def count_frame(arrays: CounterArrays, tracked: TrackedFrames, frame_index: int, output: Counts) -> tuple[int, int]:
+    """Write the frame's crossings and occupants at the start of `output`, and return their counts."""
+    frame = tracked.frames[frame_index]
+    layout = arrays.layouts[frame.session_id]
+    if frame.state in (MOVED, COVERED):
+        layout.slot_bits = layout.frame_count = 0
+        return 0, 0
+    layout.frame_count += 1
+    crossing_count = occupant_count = 0
+    if layout.line_count:
+        crossing_count = _find_crossings(layout, arrays.paths[frame.session_id], tracked, frame_index, output.crossings)
+    for track in tracked.tracks[frame.track_start : frame.track_start + frame.track_count]:
+        for zone_index in iterate_bits(_find_zones(layout, track.box) if track.score >= MIN_COUNTED_SCORE else 0):
+            row = output.occupants[occupant_count]
+            row.frame_index, row.zone_index, row.class_index = frame_index, zone_index, track.class_index
+            occupant_count += 1
+    return crossing_count, occupant_count
+
+
 @compile_cached
 def _count_frames(
-    layouts: Array, paths: Array, tracked: TrackedFrames, is_counted: Array, start: int, output: Counts
+    arrays: CounterArrays, tracked: TrackedFrames, is_counted: Array, start: int, output: Counts
 ) -> tuple[int, int, int]:
     """Count frames from `start` on while `output` has room. Return the next frame's index and the output's counts."""
     crossing_count = occupant_count = 0
     for frame_index in range(start, len(tracked.frames)):
-        if max(crossing_count, occupant_count) + 4 * MAX_TRACK_COUNT * MAX_LINE_COUNT >= len(output.crossings):
+        if max(crossing_count, occupant_count) + MAX_FRAME_ROW_COUNT >= len(output.crossings):
             return frame_index, crossing_count, occupant_count
-        if not is_counted[frame_index]:
-            continue
-        frame = tracked.frames[frame_index]
-        layout = layouts[frame.session_id]
-        if frame.state in (MOVED, COVERED):
-            layout.slot_bits = layout.frame_count = 0
-            continue
-        layout.frame_count += 1
-        if layout.line_count:
-            rows = output.crossings[crossing_count:]
-            crossing_count += _find_crossings(layout, paths[frame.session_id], tracked, frame_index, rows)
-        for track in tracked.tracks[frame.track_start : frame.track_start + frame.track_count]:
-            for zone_index in iterate_bits(_find_zones(layout, track.box) if track.score >= MIN_COUNTED_SCORE else 0):
-                row = output.occupants[occupant_count]
-                row.frame_index, row.zone_index, row.class_index = frame_index, zone_index, track.class_index
-                occupant_count += 1
+        if is_counted[frame_index]:
+            rest = Counts(output.crossings[crossing_count:], output.occupants[occupant_count:])
+            counts = count_frame(arrays, tracked, frame_index, rest)
+            crossing_count += counts[0]
+            occupant_count += counts[1]
     return len(tracked.frames), crossing_count, occupant_count

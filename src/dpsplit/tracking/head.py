@@ -1,20 +1,21 @@
 """The edge's head: a Bayesian filter that turns releases into a reply at once, and into smoothed tracks later."""
 
 import functools
+from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from dpsplit.common.compilation import bind_arguments
 from dpsplit.detector.frames import Letterbox
 from dpsplit.detector.head_settings import HeadSettings
 from dpsplit.detector.replies import MAX_REPLY_SIZE_BYTES
 from dpsplit.detector.spec import ModelSpec
-from dpsplit.privacy.cell_grid import compute_dither
 from dpsplit.privacy.layout import ReleaseLayout
 from dpsplit.tracking import cells, kernel, records
-from dpsplit.tracking.compilation import Array, Record
+from dpsplit.tracking.compilation import Array
 from dpsplit.tracking.records import TrackedFrames
 from dpsplit.tracking.scene_prior import REGION_COUNT
 from dpsplit.tracking.status import INITIAL_PROBABILITIES
@@ -53,7 +54,7 @@ class Head:
             np.zeros(cells.MASK_SHAPE, np.int64),
             np.zeros(records.MAX_PAIR_COUNT, records.PAIR_DTYPE),
         )
-        self._settings = _build_settings_record(HeadSettings(), None)
+        self._settings = _build_settings(HeadSettings(), None)  # of the latest batch
 
     def reset_session(self, session_id: int, *, fps: float, letterbox: Letterbox, first_track_id: int = 0) -> None:
         """Discard the session's tracks, and the frames that wait for the smoother."""
@@ -84,41 +85,48 @@ class Head:
 
         A session's sequence numbers must rise. Each release leaves in `tracked` once, in this call or a later one.
         """
-        session_ids, levels = self._check_session_ids(session_ids), _build_levels(spec.layout)
-        levels = levels[levels["cost"].searchsorted(costs).clip(max=len(levels) - 1)]
+        session_ids, tables = self._check_session_ids(session_ids), build_spec_tables(spec)
+        costs = np.array(costs, np.int64)
+        levels = tables.levels[tables.levels["cost"].searchsorted(costs).clip(max=len(tables.levels) - 1)]
         sizes_bytes = levels["slot_count"] * spec.layout.index_dtype.itemsize
         if (levels["cost"] != costs).any() or (sizes_bytes > payloads.shape[1]).any():
             raise ValueError(
                 f"costs must be levels whose payloads fit {payloads.shape[1]} bytes, got {np.unique(costs)}"
             )
-        sequences = np.array(sequences, np.uint64)
         batch = kernel.ReleaseBatch(
             session_ids,
-            sequences.view(np.int64),
+            np.array(sequences, np.uint64).view(np.int64),
             np.array(timestamps_ms, np.int64),
-            levels,
-            compute_dither(sequences).astype(np.float32),
+            costs,
             payloads[:, : sizes_bytes.max(initial=0)].copy(),
         )
         if any(len(column) != len(session_ids) for column in batch):
             raise ValueError(f"every argument must have one row per release, got {[len(column) for column in batch]}")
-        grid, self._settings = (
-            cells.build_grid_tables(spec.layout, spec.head),
-            _build_settings_record(spec.head, spec.priority_class_index),
-        )
-        replies = np.zeros((len(session_ids), MAX_REPLY_SIZE_BYTES), np.uint8)
-        sizes = np.empty(len(session_ids), np.int64)
-        output, counts = _allocate_output(kernel.MAX_OUTPUT_FRAME_COUNT * len(session_ids))
-        kernel.process_batch(self._arrays, batch, self._scratch, grid, self._settings, replies, sizes, output, counts)
-        return HeadOutput(replies, sizes, TrackedFrames(output.frames[: counts[0]], output.tracks[: counts[1]]))
+        self._settings = tables.settings
+        output = allocate_batch_output(len(session_ids))
+        kernel.process_batch(self._arrays, self._scratch, tables, batch, output, len(session_ids))
+        return HeadOutput(output.replies, output.reply_sizes, trim_frames(output.tracked, output.counts))
+
+    def bind_buffers(
+        self, batch: kernel.ReleaseBatch, output: kernel.BatchOutput, *, spec: ModelSpec
+    ) -> Callable[[int], None]:
+        """Return a function that processes a number of rows of `batch`, like `process_releases` without its checks."""
+        tables = build_spec_tables(spec)
+        process_batch = bind_arguments(kernel.process_batch, self._arrays, self._scratch, tables, batch, output)
+
+        def process_rows(release_count: int) -> None:
+            self._settings = tables.settings
+            process_batch(release_count)
+
+        return process_rows
 
     def flush_sessions(self, session_ids: ArrayLike) -> TrackedFrames:
         """Return every frame of these sessions that waits for the smoother. A session may continue afterwards."""
         session_ids = self._check_session_ids(session_ids)
         sessions = self._arrays.sessions[session_ids]
-        output, counts = _allocate_output((sessions["frame_count"] - sessions["output_count"]).sum())
+        output, counts = _allocate_frames((sessions["frame_count"] - sessions["output_count"]).sum())
         kernel.flush_batch(self._arrays, session_ids, self._settings, output, counts)
-        return TrackedFrames(output.frames[: counts[0]], output.tracks[: counts[1]])
+        return trim_frames(output, counts)
 
     def _check_session_ids(self, session_ids: ArrayLike) -> NDArray[np.int64]:
         """Compiled code checks no bounds."""
@@ -140,7 +148,27 @@ def compile_head(spec: ModelSpec) -> None:
     head.flush_sessions([])
 
 
-def _allocate_output(frame_count: int) -> tuple[TrackedFrames, Array]:
+def allocate_batch_output(release_count: int) -> kernel.BatchOutput:
+    return kernel.BatchOutput(
+        np.zeros((release_count, MAX_REPLY_SIZE_BYTES), np.uint8),
+        np.zeros(release_count, np.int64),
+        *_allocate_frames(kernel.MAX_OUTPUT_FRAME_COUNT * release_count),
+    )
+
+
+def trim_frames(tracked: TrackedFrames, counts: Array) -> TrackedFrames:
+    return TrackedFrames(tracked.frames[: counts[0]], tracked.tracks[: counts[1]])
+
+
+def build_spec_tables(spec: ModelSpec) -> kernel.SpecTables:
+    return kernel.SpecTables(
+        cells.build_grid_tables(spec.layout, spec.head),
+        _build_levels(spec.layout),
+        _build_settings(spec.head, spec.priority_class_index),
+    )
+
+
+def _allocate_frames(frame_count: int) -> tuple[TrackedFrames, Array]:
     tracks = np.empty(frame_count * records.MAX_TRACK_COUNT, records.TRACK_ROW_DTYPE)
     return TrackedFrames(np.empty(frame_count, records.FRAME_DTYPE), tracks), np.zeros(2, np.int64)
 
@@ -154,9 +182,9 @@ def _build_levels(layout: ReleaseLayout) -> Array:
 
 
 @functools.lru_cache(maxsize=16)
-def _build_settings_record(settings: HeadSettings, priority_class_index: int | None) -> Record:
+def _build_settings(settings: HeadSettings, priority_class_index: int | None) -> Array:
     values = msgspec.structs.asdict(settings)
     values["model_priors"] = np.divide(settings.model_priors, sum(settings.model_priors))
     values["priority_class_index"] = -2 if priority_class_index is None else priority_class_index  # -1 is no vote
     dtype = records.build_dtype(**{name: (np.float32, np.shape(value)) for name, value in values.items()})
-    return np.array([tuple(values.values())], dtype)[0]
+    return np.array([tuple(values.values())], dtype)

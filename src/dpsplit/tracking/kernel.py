@@ -3,7 +3,10 @@
 import math
 from typing import NamedTuple
 
+import numpy as np
+
 from dpsplit.detector import replies
+from dpsplit.privacy.cell_grid import compute_dither
 from dpsplit.privacy.layout import STATUS_COUNT, STATUS_INTERVAL
 from dpsplit.tracking import births, scene_prior, smoothing, status
 from dpsplit.tracking import tracks as steps
@@ -13,14 +16,16 @@ from dpsplit.tracking.compilation import Array, Record, compile_cached, compile_
 from dpsplit.tracking.motion import compute_size
 from dpsplit.tracking.records import MIN_COUNTED_SCORE, NO_TRACK_ID, Scratch, SessionArrays, TrackedFrames
 from dpsplit.tracking.scene_states import COVERED
-from dpsplit.tracking.vector import Vector, load_vector, prefetch_rows, store_vector
+from dpsplit.tracking.vector import Vector, create_vector, load_vector, prefetch_rows, store_vector
 
 MIN_REPLY_SCORE, MIN_TRACK_SCORE = 0.05, 0.03
 MAX_OUTPUT_FRAME_COUNT = 2  # per release, so that the lag can shrink
 _MAX_LAG_S = 0.9  # after which the next release completes a frame
 _MAX_GAP_S = 3.0  # a longer gap, or a step back in time, ends every track
+_MIN_GAP_SPACING_S = 5.0  # such a gap's time is missing, so it lowers the frame rate only this soon after another
 _MIN_INTERVAL_S = 0.005
 _TIMESTAMP_MASK = 2**32 - 1
+_DITHER_INCREMENTS = (compute_dither(1) * 2**32).astype(np.uint32)
 _MIN_SENIOR_PROBABILITY = 0.5
 _MAX_COUNTED_AMBIGUITY = 0.25
 # After a skipped frame, the thresholds that start and keep a weak track rise by this factor. A decoy's weight grows
@@ -29,14 +34,28 @@ _SKIP_THRESHOLD_FACTOR = 4
 
 
 class ReleaseBatch(NamedTuple):
-    """One row per release."""
+    """One row per release, of int64 or bytes. A row of `payloads` starts with the payload."""
 
     session_ids: Array
     sequences: Array
     timestamps_ms: Array
-    levels: Array
-    dithers: Array
+    costs: Array
     payloads: Array
+
+
+class BatchOutput(NamedTuple):
+    replies: Array
+    reply_sizes: Array
+    tracked: TrackedFrames
+    counts: Array  # of the frames and the tracks in `tracked`
+
+
+class SpecTables(NamedTuple):
+    """What the head takes from a model's specification."""
+
+    grid: GridTables
+    levels: Array
+    settings: Array  # one record
 
 
 @compile_inline
@@ -192,16 +211,25 @@ def _finish_frame(camera: SessionArrays, live_bits: int, reply: Array, settings:
 
 
 @compile_inline
+def find_level(levels: Array, cost: int) -> Record:
+    for index in range(1, len(levels)):
+        if levels[index].cost == cost:
+            return levels[index]
+    return levels[0]
+
+
+@compile_inline
+def _compute_offset(sequence: int, axis: int) -> float:
+    """Return one axis of `compute_dither`."""
+    return float(np.uint32(sequence * _DITHER_INCREMENTS[axis])) * 2.0**-32
+
+
+@compile_inline
 def _process_release(
-    camera: SessionArrays,
-    batch: ReleaseBatch,
-    row: int,
-    reply: Array,
-    scratch: Scratch,
-    grid: GridTables,
-    settings: Record,
+    camera: SessionArrays, batch: ReleaseBatch, row: int, reply: Array, scratch: Scratch, tables: SpecTables
 ) -> int:
-    session, level = camera.sessions[0], batch.levels[row]
+    session, level = camera.sessions[0], find_level(tables.levels, batch.costs[row])
+    grid, settings = tables.grid, tables.settings[0]
     frame, interval_s = camera.pending[session.frame_count % session.history_length], session.mean_interval_s
     if session.frame_count:
         previous = camera.pending[(session.frame_count - 1) % session.history_length]
@@ -211,13 +239,20 @@ def _process_release(
     frame.interval_s = min(interval_s, _MAX_GAP_S)
     session.threshold_factor = _SKIP_THRESHOLD_FACTOR if interval_s * session.fps > 1.5 else 1
     steps.compute_transitions(frame.transitions, frame.interval_s, settings)
-    dither = load_vector(batch.dithers[row])
+    dither = create_vector(
+        _compute_offset(frame.sequence, 0),
+        _compute_offset(frame.sequence, 1),
+        _compute_offset(frame.sequence, 2),
+        _compute_offset(frame.sequence, 3),
+    )
     cell_count, status_bits = decode_payload(batch.payloads[row], level.slot_count, dither, grid, scratch.cells)
     has_frame = not status_bits >> STATUS_COUNT  # A missed tick is no evidence that an object has gone.
     cells, has_status = scratch.cells[: cell_count * has_frame], has_frame and frame.sequence % STATUS_INTERVAL == 0
     if has_status:
         status.update_status(session, status_bits, level)
-    frame.state = session.state = status.judge_scene(session, level, frame.interval_s)
+    is_single_gap = not is_continuous and session.age_s > _MIN_GAP_SPACING_S
+    rated_interval_s = session.mean_interval_s if is_single_gap else frame.interval_s
+    frame.state = session.state = status.judge_scene(session, level, rated_interval_s)
     session.age_s = (session.age_s + frame.interval_s) * (is_continuous and frame.state != COVERED)
     clip_probabilities = status.compute_send_probabilities(session, level.max_cell_count - has_status)
     release_probability = (1 - level.dropout_probability) * has_frame
@@ -280,30 +315,28 @@ def _is_frame_due(session: Record) -> bool:
 @compile_cached
 def process_batch(
     arrays: SessionArrays,
-    batch: ReleaseBatch,
     scratch: Scratch,
-    grid: GridTables,
-    settings: Record,
-    reply_rows: Array,
-    reply_sizes: Array,
-    output: TrackedFrames,
-    counts: Array,
+    tables: SpecTables,
+    batch: ReleaseBatch,
+    output: BatchOutput,
+    release_count: int,
 ) -> None:
-    for row in range(len(batch.session_ids)):
+    output.counts[0] = output.counts[1] = 0
+    for row in range(release_count):
         camera = _select_session(arrays, batch.session_ids[row])
-        if row + 1 < len(batch.session_ids):
+        if row + 1 < release_count:
             _prefetch_session(_select_session(arrays, batch.session_ids[row + 1]))
-        reply_sizes[row] = _process_release(camera, batch, row, reply_rows[row], scratch, grid, settings)
+        output.reply_sizes[row] = _process_release(camera, batch, row, output.replies[row], scratch, tables)
         for _ in range(MAX_OUTPUT_FRAME_COUNT):
             if _is_frame_due(camera.sessions[0]):
-                _output_frame(camera, batch.session_ids[row], output, counts, settings)
+                _output_frame(camera, batch.session_ids[row], output.tracked, output.counts, tables.settings[0])
 
 
 @compile_cached
 def flush_batch(
-    arrays: SessionArrays, session_ids: Array, settings: Record, output: TrackedFrames, counts: Array
+    arrays: SessionArrays, session_ids: Array, settings: Array, output: TrackedFrames, counts: Array
 ) -> None:
     for session_id in session_ids:
         camera = _select_session(arrays, session_id)
         while camera.sessions[0].output_count < camera.sessions[0].frame_count:
-            _output_frame(camera, session_id, output, counts, settings)
+            _output_frame(camera, session_id, output, counts, settings[0])

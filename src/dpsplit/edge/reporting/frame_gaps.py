@@ -1,11 +1,9 @@
 """Finds the gaps in a camera's video from the reserved cell of missed ticks, which is noised like any other."""
 
 import numpy as np
-from numpy.typing import NDArray
 
-from dpsplit.edge.compilation import compile_cached
-from dpsplit.edge.reporting.exchange import Releases
-from dpsplit.privacy.layout import ReleaseLayout
+from dpsplit.edge.compilation import compile_inline
+from dpsplit.tracking.compilation import Array, Record
 
 # A frame is flagged if this many releases within this distance have the cell. With a decoy probability of at most
 # 0.0024, decoys alone give one such frame in 2e8.
@@ -18,28 +16,25 @@ _MIN_WIDE_MISS_COUNT, _WIDE_RADIUS = 16, 12
 _HISTORY_LENGTH = 62
 _HISTORY_MASK = 2**_HISTORY_LENGTH - 1
 
-
-@compile_cached
-def _add_releases(
-    histories: NDArray[np.int64], releases: Releases, level_sizes: NDArray[np.int64], index_size: int, missed_index: int
-) -> None:
-    for row, session_id in enumerate(releases.session_ids):
-        end = index = 0
-        for level_index in range(len(level_sizes)):
-            if level_sizes[level_index, 0] == releases.costs[row]:
-                end = level_sizes[level_index, 1]
-        for start in range(end - index_size, -1, -index_size):  # only empty slots follow the reserved cell
-            index = 0
-            for offset in range(index_size):
-                index |= int(releases.payloads[row, start + offset]) << 8 * offset
-            if index <= missed_index:
-                break
-        shift = min(max(releases.sequences[row] - histories[session_id, 0], 0), _HISTORY_LENGTH)
-        histories[session_id, 0] = releases.sequences[row]
-        histories[session_id, 1] = histories[session_id, 1] << shift & _HISTORY_MASK | (index == missed_index)
+# A session's newest sequence, and bits of which bit i says that the i-th release before it has the cell.
+SESSION_FIELDS = {"newest_sequence": np.int64, "miss_bits": np.int64}
 
 
-@compile_cached
+@compile_inline
+def add_release(session: Record, sequence: int, payload: Array, index_size_bytes: int, missed_index: int) -> None:
+    index = 0
+    for start in range(len(payload) - index_size_bytes, -1, -index_size_bytes):
+        index = 0
+        for offset in range(index_size_bytes):
+            index |= int(payload[start + offset]) << 8 * offset
+        if index <= missed_index:  # only empty slots follow the reserved cell
+            break
+    shift = min(max(sequence - session.newest_sequence, 0), _HISTORY_LENGTH)
+    session.newest_sequence = sequence
+    session.miss_bits = session.miss_bits << shift & _HISTORY_MASK | (index == missed_index)
+
+
+@compile_inline
 def _count_misses(miss_bits: int, age: int, radius: int) -> int:
     """Return the number of missed ticks in the window around the `age`-th release before the newest."""
     miss_count = 0
@@ -48,34 +43,13 @@ def _count_misses(miss_bits: int, age: int, radius: int) -> int:
     return miss_count
 
 
-@compile_cached
-def _find_gaps(histories: NDArray[np.int64], frames: NDArray[np.void]) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
-    is_flagged, is_in_gap = np.zeros(len(frames), np.bool_), np.zeros(len(frames), np.bool_)
-    for index, frame in enumerate(frames):
-        age, miss_bits = histories[frame.session_id, 0] - frame.sequence, histories[frame.session_id, 1]
-        if _count_misses(miss_bits, age, _WINDOW_RADIUS) >= _MIN_FLAGGED_MISS_COUNT:
-            is_flagged[index] = True
-            is_in_gap[index] = _count_misses(miss_bits, age + _WIDE_RADIUS, _WIDE_RADIUS) >= _MIN_WIDE_MISS_COUNT
-            for window_age in range(age - _WINDOW_RADIUS, age + _WINDOW_RADIUS + 1):
-                is_in_gap[index] |= _count_misses(miss_bits, window_age, _WINDOW_RADIUS) >= _MIN_GAP_MISS_COUNT
-    return is_flagged, is_in_gap
-
-
-class FrameGaps:
-    def __init__(self, session_count: int) -> None:
-        # By session: the newest sequence, and bits of which bit i says that the i-th release before it has the cell.
-        self._histories = np.zeros((session_count, 2), np.int64)
-        self._level_sizes: dict[int, NDArray[np.int64]] = {}  # rows of cost and payload size, by cell count
-
-    def reset_session(self, session_id: int) -> None:
-        self._histories[session_id] = 0
-
-    def add_releases(self, releases: Releases, layout: ReleaseLayout) -> None:
-        if (cell_count := layout.cell_count) not in self._level_sizes:
-            rows = [(cost, level.payload_size_bytes) for cost, level in layout.levels.items()]
-            self._level_sizes[cell_count] = np.array(rows, np.int64)
-        _add_releases(self._histories, releases, self._level_sizes[cell_count], layout.index_dtype.itemsize, cell_count)
-
-    def find_gaps(self, frames: NDArray[np.void]) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
-        """Return which of the tracked `frames` are among many missed ticks, and which are in a gap of their video."""
-        return _find_gaps(self._histories, frames)
+@compile_inline
+def find_gap(session: Record, sequence: int) -> tuple[bool, bool]:
+    """Return whether a tracked frame is among many missed ticks, and whether it is in a gap of its video."""
+    age = session.newest_sequence - sequence
+    if _count_misses(session.miss_bits, age, _WINDOW_RADIUS) < _MIN_FLAGGED_MISS_COUNT:
+        return False, False
+    is_in_gap = _count_misses(session.miss_bits, age + _WIDE_RADIUS, _WIDE_RADIUS) >= _MIN_WIDE_MISS_COUNT
+    for window_age in range(age - _WINDOW_RADIUS, age + _WINDOW_RADIUS + 1):
+        is_in_gap |= _count_misses(session.miss_bits, window_age, _WINDOW_RADIUS) >= _MIN_GAP_MISS_COUNT
+    return True, is_in_gap

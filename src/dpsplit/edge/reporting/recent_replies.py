@@ -4,49 +4,41 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.detector.replies import MAX_REPLY_SIZE_BYTES
+from dpsplit.edge.compilation import compile_inline, copy_items
+from dpsplit.tracking.compilation import Array, Record
+from dpsplit.tracking.records import build_dtype
 
 _SLOT_COUNT = 4  # the releases within one deadline, at up to 26 frames/s
 _NO_SEQUENCE = -1
+_REPLY_DTYPE = build_dtype(sequence=np.int64, size_bytes=np.int32, content=(np.uint8, MAX_REPLY_SIZE_BYTES))
 
 
-class RecentReplies:
-    def __init__(self, session_count: int) -> None:
-        self._replies = np.zeros((session_count * _SLOT_COUNT, MAX_REPLY_SIZE_BYTES), np.uint8)
-        self._sizes, self._sequences = np.zeros((2, session_count * _SLOT_COUNT), np.int64)
-        self._latest_indexes = np.zeros(session_count, np.int64)
-
-    def clear_session(self, session_id: int) -> None:
-        slots = slice(session_id * _SLOT_COUNT, (session_id + 1) * _SLOT_COUNT)
-        self._sequences[slots], self._sizes[slots], self._latest_indexes[session_id] = _NO_SEQUENCE, 0, slots.start
-
-    def add_replies(
-        self,
-        session_ids: NDArray[np.intp],
-        sequences: NDArray[np.int64],
-        replies: NDArray[np.uint8],
-        sizes: NDArray[np.int64],
-    ) -> None:
-        self._latest_indexes[session_ids] = indexes = _compute_indexes(session_ids, sequences)
-        self._sequences[indexes], self._replies[indexes], self._sizes[indexes] = sequences, replies, sizes
-
-    def add_empty_replies(self, session_ids: NDArray[np.intp], sequences: NDArray[np.int64]) -> None:
-        """Store the replies of reordered releases, unless they would replace a later one."""
-        indexes = _compute_indexes(session_ids, sequences)
-        is_later = sequences > self._sequences[indexes]
-        self._sequences[indexes[is_later]], self._sizes[indexes[is_later]] = sequences[is_later], 0
-
-    def find_replies(
-        self, session_ids: NDArray[np.intp], sequences: NDArray[np.int64]
-    ) -> tuple[NDArray[np.uint8], NDArray[np.int64], NDArray[np.bool_]]:
-        """Return the replies, their sizes, and whether each is stored. Any other has size 0."""
-        indexes = _compute_indexes(session_ids, sequences)
-        is_stored = self._sequences[indexes] == sequences
-        return self._replies[indexes], self._sizes[indexes] * is_stored, is_stored
-
-    def get_latest_reply(self, session_id: int) -> bytes:
-        index = self._latest_indexes[session_id]
-        return self._replies[index, : self._sizes[index]].tobytes()
+def create_replies(session_count: int) -> NDArray[np.void]:
+    return np.zeros((session_count, _SLOT_COUNT), _REPLY_DTYPE)
 
 
-def _compute_indexes(session_ids: NDArray[np.intp], sequences: NDArray[np.int64]) -> NDArray[np.int64]:
-    return session_ids * _SLOT_COUNT + sequences % _SLOT_COUNT
+def clear_session(replies: NDArray[np.void], session_id: int) -> None:
+    replies["sequence"][session_id] = _NO_SEQUENCE
+
+
+def read_reply(replies: NDArray[np.void], session_id: int, sequence: int) -> bytes:
+    """Return the stored reply to the session's newest release, `sequence`."""
+    reply = replies[session_id, sequence % _SLOT_COUNT]
+    content: bytes = reply["content"][: reply["size_bytes"]].tobytes()
+    return content
+
+
+@compile_inline
+def get_slot(replies: Array, session_id: int, sequence: int) -> Record:
+    """Return the record that holds the reply to `sequence`, if its own `sequence` is that."""
+    return replies[session_id, sequence % _SLOT_COUNT]
+
+
+@compile_inline
+def store_reply(replies: Array, session_id: int, sequence: int, content: Array) -> None:
+    """The reply to a reordered release does not replace that to a later one."""
+    reply = get_slot(replies, session_id, sequence)
+    if sequence > reply.sequence:
+        reply.sequence = sequence
+        reply.size_bytes = len(content)
+        copy_items(reply.content, content)

@@ -1,18 +1,22 @@
 """Collects every frame, and the cells of a recent release, of the cameras that someone watches."""
 
+import itertools
+
 import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.detector.frames import Boxes
 from dpsplit.detector.replies import decode_reply
 from dpsplit.detector.spec import ModelSpec
-from dpsplit.edge.reporting.exchange import Releases, round_boxes
+from dpsplit.edge.reporting import watched_rows
+from dpsplit.edge.reporting.exchange import round_boxes
 from dpsplit.edge.reporting.stream_table import Stream
 from dpsplit.privacy.accounting import COST_PER_EPSILON
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.feed_messages import FeedBox, FeedTrack, FramePart, ReleasePicture, TrackedFrame
-from dpsplit.tracking.records import TrackedFrames
 
+# Releases are converted in groups of this many. One by one, each takes several times as long, with cold caches.
+CONVERSION_ROW_COUNT = 32
 _PART_FRAME_COUNT = 128
 
 
@@ -27,50 +31,42 @@ def _build_picture(spec: ModelSpec, payload: NDArray[np.uint8], sequence: int, c
 
 
 class WatchedCameras:
-    def __init__(self, streams: dict[int, Stream], session_count: int) -> None:
+    """Rows in `arrays` name only their session, so call `convert_rows` before changing a watched Stream."""
+
+    def __init__(self, streams: dict[int, Stream], is_watched: NDArray[np.bool_], max_chunk_size: int) -> None:
+        self.arrays = watched_rows.create_arrays(CONVERSION_ROW_COUNT + max_chunk_size)
         self._streams = streams
-        self._is_watched = np.zeros(session_count, np.bool_)
+        self._is_watched = is_watched  # by session
         # By session and sequence: the frames that wait for their tracks, each with its class names.
         self._waiting_frames: dict[int, dict[int, tuple[TrackedFrame, tuple[str, ...]]]] = {}
         self._frames: list[TrackedFrame] = []
         self._pictures: dict[str, ReleasePicture] = {}
 
     def set_watched(self, session_id: int, is_watched: bool) -> None:
-        self._is_watched[session_id] = is_watched
-        if is_watched:
-            self._waiting_frames.setdefault(session_id, {})
-        else:
-            self._waiting_frames.pop(session_id, None)
+        if is_watched != (session_id in self._waiting_frames):
+            self.convert_rows()
+            self._is_watched[session_id] = is_watched
+            if is_watched:
+                self._waiting_frames[session_id] = {}
+            else:
+                del self._waiting_frames[session_id]
 
-    def add_releases(
-        self, releases: Releases, spec: ModelSpec, replies: NDArray[np.uint8], reply_sizes: NDArray[np.int64]
-    ) -> None:
-        for index in self._list_indexes(releases):
-            frame, cost = self._build_frame(releases, index), int(releases.costs[index])
-            reply = decode_reply(replies[index, : reply_sizes[index]].tobytes())
-            frame.boxes = _build_boxes(reply.boxes, spec.class_names)
-            self._waiting_frames[releases.session_ids[index]][frame.sequence] = frame, spec.class_names
-            if frame.device_id not in self._pictures:
-                self._pictures[frame.device_id] = _build_picture(spec, releases.payloads[index], frame.sequence, cost)
+    def add_untracked_release(self, session_id: int, sequence: int, timestamp_ms: int, cost: int, version: int) -> None:
+        if session_id in self._waiting_frames:
+            self.convert_rows()
+            self._frames.append(self._build_frame(session_id, sequence, timestamp_ms, cost, version))
 
-    def add_untracked_releases(self, releases: Releases) -> None:
-        self._frames += [self._build_frame(releases, index) for index in self._list_indexes(releases)]
-
-    def add_tracks(self, tracked: TrackedFrames) -> None:
-        if not self._waiting_frames:
-            return
-        frames = tracked.frames[self._is_watched[tracked.frames["session_id"]]]
-        for session_id, sequence, start, count in frames[
-            ["session_id", "sequence", "track_start", "track_count"]
-        ].tolist():
-            if waiting := self._waiting_frames[session_id].pop(sequence, None):
-                (frame, names), tracks = waiting, tracked.tracks[start : start + count]
-                boxes = np.column_stack([tracks["box"], tracks["score"], tracks["class_index"]])
-                rows = zip(round_boxes(boxes), tracks["track_id"].tolist(), strict=True)
-                frame.tracks = [FeedTrack(names[index], score, box, track_id) for (box, score, index), track_id in rows]
-                self._frames.append(frame)
+    def convert_rows(self) -> None:
+        arrays = self.arrays
+        release_count, frame_count, track_count = arrays.row_counts.item()
+        if release_count:
+            self._convert_releases(arrays.releases[:release_count])
+        if frame_count:
+            self._convert_frames(arrays.frames[:frame_count], arrays.tracks[:track_count])
+        arrays.row_counts[0] = 0
 
     def take_parts(self) -> list[bytes]:
+        self.convert_rows()
         starts = range(0, len(self._frames), _PART_FRAME_COUNT)
         parts = [FramePart(self._frames[start : start + _PART_FRAME_COUNT]) for start in starts]
         if self._pictures:
@@ -78,20 +74,41 @@ class WatchedCameras:
         self._frames, self._pictures = [], {}
         return list(map(encode_message, parts))
 
-    def _list_indexes(self, releases: Releases) -> list[int]:
-        if not self._waiting_frames:
-            return []
-        return (self._is_watched[releases.session_ids] & releases.is_counted).nonzero()[0].tolist()
+    def _convert_releases(self, rows: NDArray[np.void]) -> None:
+        replies = zip(rows["reply"], rows["reply_size_bytes"].tolist(), strict=True)
+        reply_boxes = [decode_reply(reply[:size_bytes].tobytes()).boxes for reply, size_bytes in replies]
+        boxes = iter(round_boxes(np.concatenate(reply_boxes)))
+        columns = (rows[name].tolist() for name in ("session_id", "sequence", "timestamp_ms", "cost", "version"))
+        for row, (session_id, sequence, timestamp_ms, cost, version) in enumerate(zip(*columns, strict=True)):
+            spec = self._streams[session_id].spec
+            assert spec is not None
+            frame = self._build_frame(session_id, sequence, timestamp_ms, cost, version)
+            own_boxes = itertools.islice(boxes, len(reply_boxes[row]))
+            frame.boxes = [FeedBox(spec.class_names[index], score, box) for box, score, index in own_boxes]
+            self._waiting_frames[session_id][sequence] = frame, spec.class_names
+            if frame.device_id not in self._pictures:
+                self._pictures[frame.device_id] = _build_picture(spec, rows["payload"][row], sequence, cost)
 
-    def _build_frame(self, releases: Releases, index: int) -> TrackedFrame:
-        stream = self._streams[releases.session_ids[index]]
+    def _convert_frames(self, rows: NDArray[np.void], tracks: NDArray[np.void]) -> None:
+        track_rows = zip(round_boxes(tracks["box"]), tracks["track_id"].tolist(), strict=True)
+        for session_id, sequence, track_count in rows.tolist():
+            own_rows = list(itertools.islice(track_rows, track_count))
+            if waiting := self._waiting_frames[session_id].pop(sequence, None):
+                frame, names = waiting
+                frame.tracks = [
+                    FeedTrack(names[index], score, box, track_id) for (box, score, index), track_id in own_rows
+                ]
+                self._frames.append(frame)
+
+    def _build_frame(self, session_id: int, sequence: int, timestamp_ms: int, cost: int, version: int) -> TrackedFrame:
+        stream = self._streams[session_id]
         return TrackedFrame(
             device_id=stream.device_id,
             incarnation=stream.incarnation,
-            sequence=int(releases.sequences[index]),
-            timestamp_ms=int(releases.timestamps_ms[index]),
-            model_version=int(releases.versions[index]),
+            sequence=sequence,
+            timestamp_ms=timestamp_ms,
+            model_version=version,
             boxes=[],
             tracks=[],
-            epsilon=int(releases.costs[index]) / COST_PER_EPSILON,
+            epsilon=cost / COST_PER_EPSILON,
         )

@@ -1,0 +1,114 @@
+"""The compiled passes that enter a chunk's releases and tracked frames into the feed's totals."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from dpsplit.edge.compilation import compile_cached
+from dpsplit.edge.reporting import frame_gaps, recent_replies, stream_totals, watched_rows
+from dpsplit.edge.reporting.exchange import Releases
+from dpsplit.edge.reporting.stream_totals import StreamArrays
+from dpsplit.edge.reporting.watched_rows import WatchedArrays
+from dpsplit.tracking.compilation import Array
+from dpsplit.tracking.counting import CounterArrays, Counts, count_frame
+from dpsplit.tracking.kernel import BatchOutput, find_level
+from dpsplit.tracking.records import TrackedFrames, build_dtype
+
+NO_SEQUENCE = 2**63 - 1
+# Where tracked frames come from: later releases, a flush of the head, or `build_ending_frames`.
+CURRENT, FLUSHED, ENDING = range(3)
+
+SESSION_DTYPE = build_dtype(
+    class_set=np.int64,  # a number for the class names of its tracks, or 0 before its first release
+    spec_id=np.int64,  # this and the next: of its newest release
+    model_version=np.int64,
+    first_sequence=np.int64,  # that the device has sent under the session's epoch
+    first_counted_sequence=np.int64,
+    **frame_gaps.SESSION_FIELDS,
+    has_new_reply=np.bool_,  # since the previous snapshot
+    has_waiting_frames=np.bool_,  # in the head's smoother
+    is_watched=np.bool_,
+)
+
+
+class FeedArrays(NamedTuple):
+    sessions: Array
+    replies: Array
+    streams: StreamArrays
+    watched: WatchedArrays
+    counter: CounterArrays
+    frame_counts: Counts  # scratch space
+
+
+@compile_cached
+def find_unprepared(sessions: Array, releases: Releases, spec_id: int, start: int, release_count: int) -> int:
+    """Return the next row that changes its session's specification, version or counting, or `release_count`."""
+    for row in range(start, release_count):
+        session = sessions[releases.session_ids[row]]
+        if session.spec_id != spec_id or session.model_version != releases.versions[row]:
+            return row
+        if releases.is_counted[row] and session.first_sequence == NO_SEQUENCE:
+            return row
+    return release_count
+
+
+@compile_cached
+def add_releases(
+    arrays: FeedArrays,
+    releases: Releases,
+    output: BatchOutput,
+    levels: Array,
+    index_size_bytes: int,
+    missed_index: int,
+    release_count: int,
+    time_s: float,
+) -> tuple[int, int]:
+    """Return the number of tracked frames in `output`, and that of the watched releases that await conversion."""
+    for row in range(release_count):
+        session_id = releases.session_ids[row]
+        sequence = releases.sequences[row]
+        session = arrays.sessions[session_id]
+        reply = output.replies[row, : output.reply_sizes[row]]
+        recent_replies.store_reply(arrays.replies, session_id, sequence, reply)
+        payload = releases.payloads[row, : find_level(levels, releases.costs[row]).slot_count * index_size_bytes]
+        frame_gaps.add_release(session, sequence, payload, index_size_bytes, missed_index)
+        session.has_new_reply = releases.is_counted[row]
+        session.has_waiting_frames = True
+        if releases.is_counted[row]:
+            total = arrays.streams.totals[session_id]
+            total.last_release_time_s = time_s
+            total.last_release_sequence = sequence
+            total.last_timestamp_ms = releases.timestamps_ms[row]
+            total.model_version = releases.versions[row]
+            if session.is_watched:
+                watched_rows.add_release(arrays.watched, releases, row, payload, reply)
+    return output.counts[0], arrays.watched.row_counts[0].release_count
+
+
+@compile_cached
+def add_frames(
+    arrays: FeedArrays, tracked: TrackedFrames, class_indexes: Array, origin: int, start: int, end: int, time_s: float
+) -> int:
+    """Add the frames from `start` to `end` while rows are free, and return the next frame's index."""
+    streams = arrays.streams
+    for frame_index in range(start, end):
+        if not (stream_totals.has_free_rows(streams) and watched_rows.has_free_rows(arrays.watched)):
+            return frame_index
+        frame = tracked.frames[frame_index]
+        session = arrays.sessions[frame.session_id]
+        is_flagged, is_in_gap = frame_gaps.find_gap(session, frame.sequence)
+        is_counted = frame.sequence >= session.first_counted_sequence and not is_in_gap
+        if is_flagged:
+            streams.totals[frame.session_id].last_gap_time_s = time_s
+        if origin != ENDING and session.is_watched:
+            watched_rows.add_frame(arrays.watched, frame, tracked.tracks)
+        if origin != ENDING and frame.sequence >= session.first_sequence:
+            stream_totals.add_frame(streams, frame, tracked.tracks, is_counted and origin == CURRENT, time_s)
+        if is_counted:
+            crossing_count, occupant_count = count_frame(arrays.counter, tracked, frame_index, arrays.frame_counts)
+            for crossing in arrays.frame_counts.crossings[:crossing_count]:
+                stream_totals.add_crossing(streams, crossing, session.first_counted_sequence, time_s)
+            if origin == CURRENT:
+                occupants = arrays.frame_counts.occupants[:occupant_count]
+                stream_totals.add_occupants(streams.zone_totals[frame.session_id], occupants, class_indexes)
+    return end

@@ -1,0 +1,125 @@
+"""The order of service, on a simulated clock. The head takes 1 ms per frame, so a chunk has two releases."""
+
+import select
+
+import pytest
+
+from dpsplit.protocol.datagrams import FEED_DEADLINE_S, Status
+from tests.edge.test_detection import clock, compute_expected_replies, worker  # noqa: F401
+
+FRAME_DURATION_S = 0.001
+
+
+class Edge:
+    def __init__(self, worker, clock):  # noqa: F811
+        self.worker = worker
+        self.clock = clock
+        self.replies = []  # the client's index, the header and the body, in the order of the chunks
+        worker.service.load.frame_duration_s = FRAME_DURATION_S
+
+    def add_clients(self, count, **options):
+        return [self.worker.add_client(len(self.worker.clients), covered_count=1000, **options) for _ in range(count)]
+
+    def serve_chunk(self):
+        self.worker.service.serve_batch()
+        self.clock.now_s += 2 * FRAME_DURATION_S
+        for index, client in enumerate(self.worker.clients):
+            while select.select([client.socket], [], [], 0)[0]:
+                self.replies.append((index, *client.receive_reply()))
+
+    def serve_queue(self):
+        self.serve_chunk()
+        while self.worker.service.waiting_count:
+            self.serve_chunk()
+
+    def list_headers(self, client_index):
+        return [header for index, header, _ in self.replies if index == client_index]
+
+
+@pytest.fixture
+def edge(worker, clock):  # noqa: F811
+    return Edge(worker, clock)
+
+
+def test_own_district_goes_first_then_guests_then_late_releases(edge):
+    late_clients = edge.add_clients(2)
+    guests = edge.add_clients(2, is_from_other_district=True)
+    for client in late_clients + guests + edge.add_clients(2):
+        client.send_release(1, remaining_ms=0 if client in late_clients else 100)
+    edge.serve_queue()
+    assert [(index, header.status) for index, header, _ in edge.replies] == [(i, Status.OK) for i in (4, 5, 2, 3, 0, 1)]
+
+
+def test_burst_of_a_stalled_link_delays_no_other_camera(edge):
+    stalled_client, client = edge.add_clients(2)
+    stalled_client.send_release(1, remaining_ms=60)
+    edge.serve_queue()
+    edge.clock.now_s += 1
+    for sequence in range(2, 17):
+        stalled_client.send_release(sequence, remaining_ms=60)
+    client.send_release(1, remaining_ms=60)
+    edge.serve_queue()
+    assert edge.list_headers(1)[0].edge_latency_ms == 0
+    assert [body for index, _, body in edge.replies if index == 0] == compute_expected_replies(range(1, 17))
+
+
+def test_timely_release_passes_a_backlog_that_would_make_it_late(edge):
+    (client,) = edge.add_clients(1)
+    for sequence in range(1, 61):
+        client.send_release(sequence, remaining_ms=40 * (sequence == 60))
+    edge.serve_queue()
+    headers = {header.sequence: header for header in edge.list_headers(0)}
+    served_sequences = [header.sequence for header in headers.values() if header.status == Status.OK]
+    assert served_sequences == [*range(1, len(served_sequences)), 60] and len(served_sequences) > 20
+    assert headers[60].edge_latency_ms < 40
+    assert len(headers) == 60 and {header.status for header in headers.values()} == {Status.OK, Status.DEADLINE}
+    assert [body for _, header, body in edge.replies if header.status == Status.OK] == compute_expected_replies(
+        served_sequences
+    )
+
+
+def test_late_release_is_refused_after_the_feed_deadline(edge):
+    (client,) = edge.add_clients(1)
+    for sequence in range(1, 5):
+        client.send_release(sequence, remaining_ms=0)
+    edge.serve_chunk()
+    edge.clock.now_s += FEED_DEADLINE_S
+    edge.serve_queue()
+    assert [header.status for header in edge.list_headers(0)] == [Status.OK] * 2 + [Status.DEADLINE] * 2
+
+
+def test_overload_is_refused_early_and_spares_the_own_district(edge):
+    """Each chunk's time brings one release of the own district and three of guests."""
+    clients = edge.add_clients(3, is_from_other_district=True) + edge.add_clients(1)
+    for sequence in range(1, 151):
+        if sequence == 100:
+            edge.replies.clear()
+        for client in clients:
+            client.send_release(sequence, remaining_ms=80, timestamp_ms=2 * sequence)
+        edge.serve_chunk()
+    headers = [header for _, header, _ in edge.replies]
+    assert max(header.edge_latency_ms for header in headers) <= 10
+    assert {header.status for header in headers} == {Status.OK, Status.OVERLOADED}
+    assert sum(header.status == Status.OK for header in headers) == 2 * 51
+    assert [header.status for header in edge.list_headers(3)] == [Status.OK] * 51
+
+
+def test_cameras_in_phase_are_all_served(edge):
+    clients = edge.add_clients(60)
+    for sequence in range(1, 6):
+        for client in clients:
+            client.send_release(sequence, remaining_ms=70)
+        edge.serve_queue()
+        edge.clock.now_s += 0.007
+    assert [header.status for _, header, _ in edge.replies] == [Status.OK] * 300
+
+
+def test_queued_release_is_not_answered_under_the_next_key_of_its_identifier(edge):
+    (client,) = edge.add_clients(1)
+    for sequence in range(1, 5):
+        client.send_release(sequence)
+    edge.serve_chunk()
+    edge.worker.add_client(0).send_release(7)
+    edge.serve_queue()
+    assert [(index, header.sequence) for index, header, _ in edge.replies] == [(0, 1), (0, 2), (1, 7)]
+    assert edge.replies[-1][2] == compute_expected_replies([7])[0]
