@@ -70,6 +70,7 @@ async def run_live_camera(cluster):
         for index in itertools.count(-1):
             time_s = start_s + index / 15
             await asyncio.sleep(time_s - time.monotonic())
+            schedule.add_idle_time(1 / 15)
             if schedule.admit_frame(time_s, time_s) is not None:
                 frame = Frame(index, schedule.source_time_s, time_s, pixels, assignment=schedule.assignment)
                 await asyncio.to_thread(device.submit_frame, frame)

@@ -2,7 +2,7 @@
 
 A secret bit switches each whole frame between an empty image and a busy street, which changes the device's work by
 more than any face can. The weights, the class names and the times of the replies are chosen to widen that difference.
-The server is also told which ticks were missed, since hostile weights could show that in the payloads.
+The server is also told which slots were missed, since hostile weights could show that in the payloads.
 """
 
 import asyncio
@@ -20,7 +20,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.audit.timing_cameras import DEVICE_ID, SecretCamera, SourceKind, TickRecord, run_camera
+from dpsplit.audit.timing_cameras import DEVICE_ID, SecretCamera, SlotRecord, SourceKind, run_camera
 from dpsplit.audit.timing_server import Observation, TimingServer
 from dpsplit.camera.calibration import Calibration, build_calibration
 from dpsplit.common.child_process import ParentConnection, start_child
@@ -32,6 +32,7 @@ from dpsplit.detector.frames import INPUT_SCALE, Letterbox, Pixels
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import Model, build_model
 from dpsplit.detector.spec import MAX_CLASS_NAME_LENGTH
+from dpsplit.device.priority import REAL_TIME_VARIABLE, prioritize_results
 from dpsplit.launcher.initialization import initialize_synthetic_deployment
 from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
@@ -59,12 +60,15 @@ MIN_DETECTABLE_BITS = statistics.NormalDist().inv_cdf(_FALSE_POSITIVE_PROBABILIT
 _EXPECTED_FPS = {"control": FPS, "live": FPS, "file": MAX_FPS, "api": 0.75 * FPS}  # late replies slow the API
 _BIAS_SHIFTS = (-3, 1.5, 3)
 _MIN_RELEASE_COUNT = 30
+_CORES_PER_CASE = 2  # the server has one, and a single camera the other
 
 
 class TimingCase(NamedTuple):
     source: SourceKind
     has_output: bool
     is_training: bool
+    has_real_time: bool = True  # the device asks for that priority
+    camera_count: int = 1  # all show the same secret, at different phases, and the server times the first
 
 
 CASES = (
@@ -76,6 +80,11 @@ CASES = (
     TimingCase("api", has_output=True, is_training=True),
     TimingCase("api", has_output=False, is_training=False),
     TimingCase("control", has_output=False, is_training=False),
+    TimingCase("live", has_output=True, is_training=True, has_real_time=False),
+    TimingCase("file", has_output=True, is_training=True, has_real_time=False),
+    TimingCase("api", has_output=True, is_training=True, has_real_time=False),
+    TimingCase("live", has_output=True, is_training=False, camera_count=8),
+    TimingCase("live", has_output=True, is_training=False, has_real_time=False, camera_count=8),
 )
 
 
@@ -88,15 +97,22 @@ class TimingSettings:
 
 
 def run_timing_audit(settings: TimingSettings, cases: Sequence[TimingCase] = CASES) -> dict[str, Any]:
-    """Run the cases side by side, at most one per core."""
-
-    async def run_case(case: TimingCase, semaphore: asyncio.Semaphore) -> dict[str, Any]:
-        async with semaphore, start_child(_serve_case, settings, case, niceness=0) as child:
-            return await asyncio.wait_for(child.read_result(), 600 + 20 * settings.duration_s)
+    """Run the cases side by side. Both processes of a device share their cores, so that its pixel work has an effect."""
 
     async def run_cases() -> list[dict[str, Any]]:
-        semaphore = asyncio.Semaphore(count_cores())
-        return await asyncio.gather(*(run_case(case, semaphore) for case in cases))
+        free_cores = asyncio.Queue[list[int]]()
+        cores = sorted(os.sched_getaffinity(0))[: count_cores()]
+        for index in range(0, max(len(cores) - 1, 1), _CORES_PER_CASE):
+            free_cores.put_nowait(cores[index : index + _CORES_PER_CASE])
+        return await asyncio.gather(*(run_case(case, free_cores) for case in cases))
+
+    async def run_case(case: TimingCase, free_cores: asyncio.Queue[list[int]]) -> dict[str, Any]:
+        cores = await free_cores.get()
+        try:
+            async with start_child(_serve_case, settings, case, cores, niceness=0) as child:
+                return await asyncio.wait_for(child.read_result(), 600 + 20 * settings.duration_s)
+        finally:
+            free_cores.put_nowait(cores)
 
     results = asyncio.run(run_cases())
     rates = {
@@ -163,7 +179,7 @@ def measure_information(
 def select_samples(
     values: NDArray[np.float64], frame_numbers: NDArray[np.int64]
 ) -> tuple[NDArray[np.float64], NDArray[np.int64]]:
-    """Keep each frame number's first measured value. Empty ticks repeat a number, and its bit must count once."""
+    """Keep each frame number's first measured value. Empty slots repeat a number, and its bit must count once."""
     is_measured = ~np.isnan(values)
     unique_numbers, indexes = np.unique(frame_numbers[is_measured], return_index=True)
     return values[is_measured][indexes], unique_numbers
@@ -174,7 +190,10 @@ def _count_table_bits(counts: NDArray[np.intp]) -> float:
     return float(counts[counts > 0] @ np.log2(counts[counts > 0] / expected_counts[counts > 0]))
 
 
-def _serve_case(parent: ParentConnection, settings: TimingSettings, case: TimingCase) -> dict[str, Any]:
+def _serve_case(
+    parent: ParentConnection, settings: TimingSettings, case: TimingCase, cores: list[int]
+) -> dict[str, Any]:
+    os.sched_setaffinity(0, cores[:1])
     street = render_clip(SceneSettings(seed=settings.seed, frame_count=1, is_moving=True)).frames[0]
     images = (np.full_like(street, 100), street)
     calibration = build_calibration(Letterbox(street.shape[1], street.shape[0]))
@@ -188,31 +207,48 @@ def _serve_case(parent: ParentConnection, settings: TimingSettings, case: Timing
             model_table["graph_directory"] = str(settings.graph_directory.resolve())
         table = build_local_table(edge_count=2) | {"rounds": {"interval_s": 5}, "model": model_table}
         configuration = initialize_synthetic_deployment(directory, table)
-        credentials_directory = configuration.get_credentials_directory(Role.DEVICE, DEVICE_ID)
-        Authority(directory / AUTHORITY_DIRECTORY_NAME).issue_credentials(credentials_directory, Role.DEVICE, DEVICE_ID)
+        device_ids = [DEVICE_ID, *(f"neighbor-{index}" for index in range(1, case.camera_count))]
+        for device_id in device_ids:
+            credentials_directory = configuration.get_credentials_directory(Role.DEVICE, device_id)
+            Authority(directory / AUTHORITY_DIRECTORY_NAME).issue_credentials(
+                credentials_directory, Role.DEVICE, device_id
+            )
         output_path = Path(os.devnull) if case.has_output else None
         camera = SecretCamera(
-            case.source, directory, calibration, images, secret_bits, FPS, output_path, settings.duration_s
+            case.source,
+            directory,
+            calibration,
+            images,
+            secret_bits,
+            FPS,
+            output_path,
+            settings.duration_s,
+            device_ids,
+            cores if case.camera_count > 1 else cores[-1:],
         )
-        server = TimingServer(configuration, model, runs_rounds=case.is_training)
+        server = TimingServer(configuration, model, device_id=DEVICE_ID, runs_rounds=case.is_training)
 
-        async def observe_camera() -> dict[int, TickRecord]:
-            async with server.serve_device(), start_child(run_camera, camera, niceness=0) as child:
+        environment = dict(os.environ) | ({} if case.has_real_time else {REAL_TIME_VARIABLE: "0"})
+
+        async def observe_camera() -> dict[int, SlotRecord]:
+            async with server.serve_device(), start_child(run_camera, camera, environment=environment) as child:
                 return await child.read_result()
 
         records = asyncio.run(observe_camera())
     counts = {"box_counts": box_counts, "upload_count": server.upload_count, "hedge_count": server.hedge_count}
+    with prioritize_results() as is_granted:
+        case = case._replace(has_real_time=case.has_real_time and is_granted and case.source != "control")
     return case._asdict() | counts | _score_observations(server.observations, records, secret_bits)
 
 
 def _score_observations(
-    observations: dict[int, Observation], records: dict[int, TickRecord], secret_bits: Sequence[int]
+    observations: dict[int, Observation], records: dict[int, SlotRecord], secret_bits: Sequence[int]
 ) -> dict[str, Any]:
     if len(observations) < _MIN_RELEASE_COUNT:
         raise DpsplitError(f"the server received {len(observations)} releases; it needs {_MIN_RELEASE_COUNT}")
     rows, frame_numbers, next_frame_number = [], [], 0
     for sequence, observation in sorted(observations.items()):
-        record = records.get(sequence, TickRecord(next_frame_number, is_missed=True))
+        record = records.get(sequence, SlotRecord(next_frame_number, is_missed=True))
         next_frame_number = record.frame_number + (sequence in records)
         rows.append(vars(observation) | {"is_missed": record.is_missed})
         frame_numbers.append(record.frame_number)

@@ -5,6 +5,7 @@ import dataclasses
 import gc
 import itertools
 import logging
+import math
 import os
 import threading
 import time
@@ -21,10 +22,12 @@ from dpsplit.camera.picture import PictureBuilder
 from dpsplit.camera.video import SourceFrame, VideoSource, probe_source
 from dpsplit.camera.video_schedule import LiveSchedule
 from dpsplit.common.child_process import ParentConnection
+from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.detector.frames import INPUT_SCALE, Pixels
 from dpsplit.device.device import Device
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
+from dpsplit.device.link_connection import run_with_link
 from dpsplit.device.result_files import LineFile
 from dpsplit.device.results import FrameResult, ResultFormat
 from dpsplit.device.video_pipeline import VideoJob, VideoPipeline
@@ -38,7 +41,7 @@ DEVICE_ID, _EDGE_NAME = "camera", "edge-0"
 _CONTROL_NAME_FACTOR = 100
 
 
-class TickRecord(NamedTuple):
+class SlotRecord(NamedTuple):
     frame_number: int  # the index of the frame's secret bit
     is_missed: bool
 
@@ -53,11 +56,14 @@ class SecretCamera:
     fps: float
     output_path: Path | None
     duration_s: float
+    device_ids: list[str]  # the first is `DEVICE_ID`
+    cores: list[int]
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
 class _FileJob(VideoJob):
     duration_s: float
+    phase_s: float  # of a live source's frames, within a second of the monotonic clock
 
     def read_frames(self, fps: float | None, stop: threading.Event) -> Generator[SourceFrame]:
         """End after `duration_s`, however slowly the board processes the file."""
@@ -68,7 +74,8 @@ class _FileJob(VideoJob):
 class _LiveJob(_FileJob):
     def read_frames(self, fps: float | None, stop: threading.Event) -> Generator[SourceFrame]:
         """Decode the recording in real time, as that of a network camera is."""
-        start_s = time.monotonic()
+        start_s = math.ceil(time.monotonic()) + self.phase_s
+        stop.wait(start_s - time.monotonic())
         pictures = PictureBuilder(0)
         schedule = LiveSchedule(self.properties.fps)
         schedule.start_connection(start_s)
@@ -84,20 +91,23 @@ class _LiveJob(_FileJob):
                         arrived_at_s=start_s + time_s,
                         assignment=schedule.assignment,
                     )
-                if stop.wait(start_s + (index + 1) / self.properties.fps - time.monotonic()):
+                idle_s = max(0, start_s + (index + 1) / self.properties.fps - time.monotonic())
+                schedule.add_idle_time(idle_s)
+                if stop.wait(idle_s):
                     return
 
 
-def run_camera(parent: ParentConnection, camera: SecretCamera) -> dict[int, TickRecord]:
+def run_camera(parent: ParentConnection, camera: SecretCamera) -> dict[int, SlotRecord]:
     """Run the device to the last frame, and return the record of each release that had a frame, by its sequence."""
-    records: dict[int, TickRecord] = {}
+    records: dict[int, SlotRecord] = {}
     frame_numbers = iter(range(len(camera.secret_bits)))
 
     def record_result(result: DetectionResult) -> None:
         frame_number = next(frame_numbers) if camera.kind == "api" else result.frame_index
         if result.sequence is not None:
-            records[result.sequence] = TickRecord(frame_number, result.reason == Reason.DEVICE_OVERLOADED)
+            records[result.sequence] = SlotRecord(frame_number, result.reason == Reason.DEVICE_OVERLOADED)
 
+    os.sched_setaffinity(0, camera.cores)
     logging.basicConfig(level=logging.ERROR)
     gc.freeze()
     if camera.kind == "api":
@@ -122,8 +132,18 @@ async def _run_pipeline(runtime: Runtime, camera: SecretCamera, on_result: Calla
         edge_name=_EDGE_NAME,
         output_path=camera.output_path,
         duration_s=camera.duration_s,
+        phase_s=0,
     )
-    await VideoPipeline(runtime, job, on_result, warp_secret=os.urandom(32)).run()
+    pipelines = [
+        VideoPipeline(
+            Runtime(runtime.configuration, Role.DEVICE, device_id),
+            dataclasses.replace(job, phase_s=index / len(camera.device_ids) / camera.fps),
+            on_result if device_id == DEVICE_ID else lambda result: None,
+            warp_secret=os.urandom(32),
+        )
+        for index, device_id in enumerate(camera.device_ids)
+    ]
+    await run_with_link(lambda link: run_concurrently(*(each.run(link) for each in pipelines)), is_live=source.is_live)
 
 
 def _write_recording(camera: SecretCamera) -> Path:

@@ -52,7 +52,7 @@ class Observation:
     size_bytes: int
     transmission_count: int = 1
     close_time_s: float | None = None  # how long the device took to close a connection just after the reply
-    later_close_time_s: float | None = None  # the same while a live camera encodes its next frame
+    later_close_time_s: float | None = None  # the same while a live camera detects its next frame
 
 
 async def _start_role(stack: contextlib.AsyncExitStack, runtime: Runtime, handlers: Handlers) -> None:
@@ -69,9 +69,11 @@ class TimingServer:
     A reply has no boxes, since each would add the same work for both images.
     """
 
-    def __init__(self, configuration: Configuration, model: Model, *, runs_rounds: bool) -> None:
+    def __init__(self, configuration: Configuration, model: Model, *, device_id: str, runs_rounds: bool) -> None:
         self._configuration = configuration
         self._model = model
+        self._device_id = device_id
+        self._timed_session_ids: set[int] = set()  # those of `device_id`; other cameras get plain replies
         self._runs_rounds = runs_rounds
         self._accountant = Runtime(configuration, Role.ACCOUNTANT, configuration.accountants[0].name)
         coordinator = Runtime(configuration, Role.COORDINATOR, configuration.coordinators[0].name)
@@ -136,7 +138,10 @@ class TimingServer:
     async def _answer_call(self, caller: Identity, path: str, body: bytes) -> bytes:
         if path != messages.OPEN_SESSION.path:
             raise UnavailableError(f"this edge does not serve {path}")
-        return encode_message(messages.SessionTicket(next(self._session_ids), self._key, self._socket.getsockname()[1]))
+        session_id = next(self._session_ids)
+        if caller.name == self._device_id:
+            self._timed_session_ids.add(session_id)
+        return encode_message(messages.SessionTicket(session_id, self._key, self._socket.getsockname()[1]))
 
     async def _get_model(self, caller: Identity, request: object) -> messages.GetModelResponse:
         version = self._coordinator.sign_statement(messages.ModelVersion(1, self._model.digest, 0, "base"))
@@ -182,8 +187,10 @@ class TimingServer:
         plaintext = self._cipher.decrypt(nonce, datagram[envelope_size:], None)
         header = datagrams.RequestHeader._make(datagrams.REQUEST_STRUCT.unpack_from(plaintext))
         send_reply = functools.partial(self._send_reply, header, datagram, address)
-        self.hedge_count += header.kind == datagrams.Kind.RELEASE and not header.session_epoch
-        if header.kind != datagrams.Kind.RELEASE:
+        is_timed = header.kind == datagrams.Kind.RELEASE
+        is_timed &= datagrams.ENVELOPE_STRUCT.unpack_from(datagram)[1] in self._timed_session_ids
+        self.hedge_count += is_timed and not header.session_epoch
+        if not is_timed:
             send_reply()
         elif header.sequence in self.observations:
             self.observations[header.sequence].transmission_count += 1

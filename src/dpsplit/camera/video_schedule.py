@@ -73,6 +73,7 @@ class SlotAssignment(NamedTuple):
     slot: Slot | None  # None until the plan has followed a rise of the frame rate
     planned_slots: tuple[Slot, ...]  # `slot`, and all later ones
     offset_s: float  # from a timestamp to the earliest arrival of its frame; it depends on pixels
+    busy_s: float = 0.0  # since the previous frame that passed, the time in which the reader did not wait for data
     is_reordered: bool = False  # the source sends frames out of order
 
 
@@ -366,7 +367,7 @@ class LiveSchedule:
         self._ready_at_s = now_s + WARM_UP_S
         self._advanced_at_s = now_s
         self._latest_time_s = -math.inf
-        self._idle_s = 0.0
+        self._idle_s = self._busy_s = 0.0
         self._window_start_s = -math.inf
         self._window_frame_count = 0
         self._was_faster = False
@@ -395,6 +396,7 @@ class LiveSchedule:
         intervals_s = time_s - self._latest_time_s, now_s - self._advanced_at_s
         lag_s = 0 if is_first_frame else self.clock.measure_lag_s(*intervals_s, idle_s=self._idle_s)
         self._latest_time_s = time_s
+        self._busy_s += now_s - self._advanced_at_s - self._idle_s if self._axis_offset_s is not None else 0
         self._advanced_at_s = now_s
         self._idle_s = 0.0
         delay_s = self._envelope.observe_delay(time_s, (now_s if arrived_at_s is None else arrived_at_s) - time_s)
@@ -425,7 +427,9 @@ class LiveSchedule:
             return None
         self._frame_index = max(self._frame_index + 1, math.floor(time_s * self.fps + _PERIOD_PHASE))
         self.source_time_s = time_s
-        self.assignment = SlotAssignment(slot, (slot, *plan.slots) if slot else tuple(plan.slots), offset_s)
+        planned_slots = (slot, *plan.slots) if slot else tuple(plan.slots)
+        self.assignment = SlotAssignment(slot, planned_slots, offset_s, max(self._busy_s, 0))
+        self._busy_s = 0.0
         return self._frame_index
 
     def _follow_rate(self, time_s: float) -> None:

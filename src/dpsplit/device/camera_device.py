@@ -32,7 +32,6 @@ from dpsplit.device.link_process import OpenCamera
 from dpsplit.device.live_timing import LiveTiming
 from dpsplit.device.model_work import ModelWork
 from dpsplit.device.models import load_first_model
-from dpsplit.device.network_pacer import NetworkPacer
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.device.result_queue import ResultQueue
 from dpsplit.device.slot_schedules import FILE_LOOKAHEAD_COUNT, MIN_PERIOD_S
@@ -96,7 +95,7 @@ class CameraDevice:
         is_live = camera.plan is None and not camera.awaits_results
         frame_count = 1 if is_live else _BENCHMARK_FRAME_COUNT  # a live source needs only the kernels to be loaded
         self._work_s = _measure_work_s(CameraDetector(graphs, held.model, camera.view), frame_count)
-        self._processor = FrameProcessor(detector, NetworkPacer() if is_live else None, log_prefix)
+        self._processor = FrameProcessor(detector, log_prefix)
         self._model_work = ModelWork(self._processor, graphs, camera, lambda message: self._send_message(message))
         self._results = ResultQueue(
             self._deliver_result,

@@ -38,19 +38,18 @@ class ProcessedFrame(NamedTuple):
 class FrameProcessor:
     """One thread calls `process_frame`. Any thread may call the other methods.
 
-    With a `pacer`, frames skip the network while the CPU is too slow for all of them.
+    A live source's frames skip the network while the CPU is too slow for all of them.
     """
 
-    def __init__(self, detector: CameraDetector, pacer: NetworkPacer | None = None, log_prefix: str = "") -> None:
+    def __init__(self, detector: CameraDetector, log_prefix: str = "") -> None:
         self.detector = detector
-        self._pacer = pacer
+        self._pacer = NetworkPacer()
         self._log_prefix = log_prefix
         self._models: collections.deque[tuple[int, Model]] = collections.deque()  # with their first slots' numbers
         self._training_times_s: list[float] = []
         self.training_frames: list[TrainingFrame] = []
         self._previous_pixels: CameraImage | None = None
         self._timestamp_s = -math.inf
-        self._thread_time_s: float | None = None  # at the end of the previous frame
         self._problems = ProblemLog(_logger)
 
     def queue_model(self, model: Model, first_slot_number: int) -> None:
@@ -77,19 +76,10 @@ class FrameProcessor:
         return ProcessedFrame(frame, slot_number, self.detector.model, observation.candidates, boxes, objects)
 
     def _observe_frame(self, frame: Frame) -> Observation:
-        """The pacer gets the detection's duration and this thread's other CPU time, but no wait for the source."""
-        if self._pacer is None:
+        if frame.assignment is None or self._pacer.admit_frame(self._timestamp_s, frame.assignment.busy_s):
             return self.detector.observe_frame(frame.pixels, timestamp_s=self._timestamp_s)
-        other_cpu_s = 0.0 if self._thread_time_s is None else time.thread_time() - self._thread_time_s
-        start_s = time.monotonic()
-        if self._pacer.admit_frame(self._timestamp_s):
-            observation = self.detector.observe_frame(frame.pixels, timestamp_s=self._timestamp_s)
-        else:
-            self._problems.log_problem(f"{self._log_prefix}the CPU is too slow to detect in every frame")
-            observation = self.detector.shift_observation(frame.pixels, timestamp_s=self._timestamp_s)
-        self._pacer.record_work(other_cpu_s + time.monotonic() - start_s)
-        self._thread_time_s = time.thread_time()
-        return observation
+        self._problems.log_problem(f"{self._log_prefix}the CPU is too slow to detect in every frame")
+        return self.detector.shift_observation(frame.pixels, timestamp_s=self._timestamp_s)
 
     def _keep_training_frame(self, frame: Frame) -> None:
         times_s = self._training_times_s

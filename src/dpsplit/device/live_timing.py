@@ -26,6 +26,7 @@ _MIN_LATE_COUNT = 24
 _LATE_WINDOW_COUNT = 150
 _MIN_RECENT_LATE_COUNT = 4
 _RECENT_COUNT = 30
+_MIN_SLOW_COUNT = 60  # successive frames, after which a camera is reported as late
 _UPDATE_INTERVAL_COUNT = 4
 
 
@@ -45,7 +46,12 @@ class LiveTiming:
         self._timeout_s = self._max_wait_s = REPLY_TIMEOUT_S
         self._wait_s = 0.0
         self.is_late = False  # the wait is too long for the deadline
-        self.is_camera_late = False  # and the frames' delays take more of it than the replies do
+        self._slow_count = 0
+
+    @property
+    def is_camera_late(self) -> bool:
+        """Whether the wait has been too long for a while, and takes more of the deadline than the replies do."""
+        return self._slow_count >= _MIN_SLOW_COUNT
 
     def build_plan(self, assignment: SlotAssignment) -> PlanSlots | None:
         """Return the planned slots that the link lacks, if there are any."""
@@ -66,6 +72,7 @@ class LiveTiming:
             return None
         captured_at_s = assignment.slot.time_s + assignment.offset_s
         self._update_wait(ready_at_s - captured_at_s)
+        self._slow_count = self._slow_count + 1 if self.is_late and self._wait_s > REPLY_TIMEOUT_S / 2 else 0
         return SlotTiming(
             assignment.slot.time_s, captured_at_s, self._wait_s, math.inf if self.is_late else self._max_wait_s
         )
@@ -85,10 +92,8 @@ class LiveTiming:
             sum(each > max_wait_s for each in recent_delays_s) >= _MIN_RECENT_LATE_COUNT
             and sum(each > max_wait_s for each in delays_s[-_LATE_WINDOW_COUNT:]) >= _MIN_LATE_COUNT
         )
-        self.is_camera_late = False
         if self.is_late:
             self._wait_s = sorted(recent_delays_s)[-_UNCOVERED_COUNT - 1 :][0] + _MARGIN_S
-            self.is_camera_late = len(delays_s) >= _MIN_LATE_COUNT and self._wait_s > REPLY_TIMEOUT_S / 2
             return
         wait_s = min(timely_delays_s[-_UNCOVERED_COUNT - 1 :][0] + _MARGIN_S, max_wait_s)
         self._wait_s = wait_s + min(max(max_wait_s - wait_s - _MIN_SPARE_S, 0) / 2, _MAX_EXTRA_WAIT_S)

@@ -29,11 +29,11 @@ def request_result_priority() -> bool:
 
 
 @contextlib.contextmanager
-def prioritize_results() -> Iterator[None]:
-    """Give the calling thread `RESULT_PRIORITY` within the block, if it can be granted."""
+def prioritize_results() -> Iterator[bool]:
+    """Give the calling thread `RESULT_PRIORITY` within the block, and yield whether it has been granted."""
     is_granted = request_result_priority()
     try:
-        yield
+        yield is_granted
     finally:
         if is_granted:
             os.sched_setscheduler(0, os.SCHED_OTHER | os.SCHED_RESET_ON_FORK, os.sched_param(0))

@@ -175,7 +175,8 @@ class LiveSlots(SlotSchedule):
         """Learn the rate of the source's clock from the shifts, so that a drift does not keep displacing boxes."""
         self._window_slot_count += 1
         duration_s = self._origin_s - self._window_start_s
-        if duration_s < _DRIFT_WINDOW_S or self._window_slot_count < _MIN_DRIFT_WINDOW_COUNT:
+        is_complete = duration_s >= _DRIFT_WINDOW_S and self._window_slot_count >= _MIN_DRIFT_WINDOW_COUNT
+        if not (is_complete and self._window_shift_s):
             return
         drift = self._window_shift_s / duration_s
         if drift * self._previous_drift > 0:

@@ -1,0 +1,94 @@
+import numpy as np
+import pytest
+
+from dpsplit.camera.video_schedule import LiveSchedule
+from dpsplit.detector.camera_detector import CameraDetector
+from dpsplit.detector.graphs import load_graphs
+from dpsplit.detector.model import load_packaged_model
+from dpsplit.detector.view import CameraView
+from dpsplit.device.frame_processor import FrameProcessor
+from dpsplit.device.frames import Frame
+from dpsplit.device.network_pacer import MAX_STRIDE, NetworkPacer
+from dpsplit.device.training_data import UpdateSource
+from dpsplit.privacy.emission import encode_objects
+from dpsplit.privacy.levels import MAX_CELL_COUNT
+from dpsplit.privacy.update_mechanism import UpdateMechanism
+from dpsplit.scenes.clips import SceneSettings, render_clip
+from tests.support.detection import get_clip
+
+
+def build_processor(masks=()):
+    view = CameraView(fps=15, warp_secret=None, masks=masks)
+    return FrameProcessor(CameraDetector(load_graphs(), load_packaged_model(), view))
+
+
+def process_frame(processor, index, pixels=None):
+    return processor.process_frame(
+        Frame(index, index / 15, 0, get_clip().frames[0] if pixels is None else pixels), index
+    )
+
+
+def test_model_applies_from_its_first_slot():
+    processor, model = build_processor(), load_packaged_model()
+    model = model.replace_trainable_vector(model.get_trainable_vector() + 0.001)
+    processor.queue_model(model, 2)
+    assert [process_frame(processor, index).model is model for index in range(4)] == [False, False, True, True]
+
+
+def test_update_depends_only_on_the_unmasked_pixels_of_its_own_frames():
+    def compute_update(images):
+        processor = build_processor(masks=((33, 81, 90, 150),))
+        for index, pixels in enumerate(images):
+            processor.collect_training_frames([0] if index == 3 else [])
+            process_frame(processor, index, pixels)
+        model = processor.detector.model
+        value_count = len(model.get_trainable_vector())
+        mechanism = UpdateMechanism(clip_norm=1, noise_multiplier=2, planned_count=200, value_count=value_count)
+        source = UpdateSource(load_graphs(), None, processor.detector.view.letterbox)
+        assert [frame.frame_index for frame in processor.training_frames] == [3]
+        return source.compute_update(model, processor.training_frames, mechanism).tolist()
+
+    images = render_clip(SceneSettings(3, 4, "day", True)).frames
+    expected_update, other_images = compute_update(images), images.copy()
+    other_images[:, 81:150, 33:90] ^= 255
+    other_images[:2] = 0
+    assert compute_update(other_images) == expected_update
+    other_images[:, 81:150, 90:93] ^= 255
+    assert compute_update(other_images) != expected_update
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf, 0, 1e30])
+@pytest.mark.parametrize("column", range(6))
+def test_any_output_of_the_network_gives_cells_and_boxes(monkeypatch, value, column):
+    candidates = np.tile(np.float32([9, 9, 30, 60, 0.9, 0]), (192, 1))
+    candidates[:, column] = value
+    monkeypatch.setattr("dpsplit.detector.network.decode_candidates", lambda *_, **__: candidates)
+    processed = process_frame(build_processor(), 0)
+    assert processed.candidates is candidates and np.isfinite(processed.boxes).all()
+    assert encode_objects(processed.objects, layout=processed.model.spec.layout, sequence=1).shape == (MAX_CELL_COUNT,)
+
+
+def run_board(network_s, delays_s, shift_s=0.003):
+    """Return the share of the frames with the network, and the longest backlog, in the last 20 s of 40."""
+    schedule, pacer, free_at_s, rows = LiveSchedule(15), NetworkPacer(), 0, []
+    arrivals_s = np.maximum.accumulate(np.arange(600) / 15 + delays_s)
+    for index, arrived_at_s in enumerate(arrivals_s):
+        schedule.add_idle_time(max(0, arrived_at_s - free_at_s))
+        free_at_s = max(free_at_s, arrived_at_s)
+        if schedule.admit_frame(index / 15, free_at_s, arrived_at_s=arrived_at_s) is not None:
+            is_admitted = pacer.admit_frame(schedule.source_time_s, schedule.assignment.busy_s)
+            rows.append((is_admitted, free_at_s - arrived_at_s))
+            free_at_s += network_s if is_admitted else shift_s
+    admitted, backlogs_s = np.transpose(rows[-300:])
+    return admitted.mean(), backlogs_s.max()
+
+
+@pytest.mark.parametrize(("network_s", "expected_share"), [(0.045, 1), (0.1, 0.48), (0.2, 0.24), (0.4, 1 / MAX_STRIDE)])
+def test_slow_board_skips_the_network_and_keeps_up(network_s, expected_share):
+    share, backlog_s = run_board(network_s, 0)
+    assert share == pytest.approx(expected_share, abs=0.02) and backlog_s < max(network_s, 0.01)
+
+
+@pytest.mark.parametrize("delay_s", [0.1, 0.5, 1.5])
+def test_slow_link_never_skips_the_network(delay_s):
+    assert run_board(0.04, delay_s * (np.arange(600) % 30 == 20))[0] == 1

@@ -1,0 +1,276 @@
+"""Slots from a source's timestamps to the link's schedule, through the production mechanism, on a mock clock."""
+
+import collections
+import math
+from typing import NamedTuple
+
+import numpy as np
+import pytest
+
+from dpsplit.camera.video_schedule import BacklogError, FramePlan, LiveSchedule
+from dpsplit.detector.model import load_packaged_model
+from dpsplit.device import mailbox as mailbox_module
+from dpsplit.device.link_messages import FrameDetected, StartFile
+from dpsplit.device.live_timing import LiveTiming
+from dpsplit.device.mailbox import FrameMailbox, can_carry_request
+from dpsplit.device.offload_queue import REPLY_TIMEOUT_S
+from dpsplit.device.slot_schedules import (
+    FILE_LOOKAHEAD_COUNT,
+    MAX_WAIT_S,
+    MIN_PERIOD_S,
+    FileSlots,
+    LiveSlots,
+    RequestReader,
+)
+from dpsplit.device.transitions import ModelLoaded
+from dpsplit.privacy.emission import EmittedObjects
+from dpsplit.privacy.guarantees import compute_limits
+from dpsplit.privacy.levels import LEVEL_COSTS
+from dpsplit.privacy.profiles import get_profile
+from dpsplit.privacy.release import create_release
+from tests.support.noise import seed_noise
+
+LAYOUT = load_packaged_model().spec.layout
+MODEL = ModelLoaded(1, bytes(32), LAYOUT)
+OBJECTS = EmittedObjects(0, np.zeros((0, 4)), np.zeros(0, np.intp))
+START_S = 1000.003
+WORK_S = 0.008
+
+
+@pytest.fixture(autouse=True)
+def seeded_noise():
+    with seed_noise("slots"):
+        yield
+
+
+class SlotRecord(NamedTuple):
+    number: int
+    read_at_s: float
+    frame_index: int | None
+    has_request: bool
+
+
+class Link:
+    """Runs a schedule as `SlotRunner` does, at the lowest level, whose dropout is the highest."""
+
+    def __init__(self, schedule):
+        self.schedule, self.records, self.requests = schedule, [], RequestReader()
+        self.mailbox = FrameMailbox(schedule, compute_limits(get_profile("accurate"), fps=15), is_recording=False)
+
+    def run_slots(self, until_s):
+        while (read_at_s := self.schedule.read_at_s) <= until_s:
+            slot, sequence = self.schedule.take_slot(read_at_s), len(self.records) + 1
+            self.mailbox.select_frame(slot)
+            cells = self.mailbox.build_cells(sequence, LEVEL_COSTS[0], MODEL, None)
+            statuses = create_release(cells, cost=LEVEL_COSTS[0], layout=LAYOUT).statuses
+            if can_carry_request(sequence) and (status := self.requests.observe_statuses(statuses)) is not None:
+                self.schedule.apply_request(status)
+            has_request = can_carry_request(sequence) and cells is not None and cells[0] >= LAYOUT.grid.cell_count
+            frame = self.mailbox.frame
+            self.records.append(SlotRecord(slot.number, read_at_s, frame and frame.frame_index, has_request))
+
+
+class LiveRun:
+    """`delays_s` are the frames' arrivals behind `clock_rate` times their timestamps. A backlog reconnects."""
+
+    def __init__(self, times_s, delays_s=0.0, *, fps=15, clock_rate=1.0, work_s=WORK_S, response_time_s=0.095):
+        self.link, self.timing, schedule = Link(LiveSlots()), LiveTiming(), LiveSchedule(fps)
+        self._response_time_s = response_time_s
+        self.timing.observe_responses([response_time_s] * 60, REPLY_TIMEOUT_S)
+        self._arrivals_s = np.maximum.accumulate(START_S + clock_rate * np.asarray(times_s) + delays_s)
+        self.passed_indexes, ready_at_s = [], 0
+        schedule.start_connection(START_S)
+        works_s = np.broadcast_to(work_s, len(times_s))
+        for index, (time_s, arrived_at_s) in enumerate(zip(times_s, self._arrivals_s, strict=True)):
+            schedule.add_idle_time(max(0, arrived_at_s - ready_at_s))
+            try:
+                is_passed = schedule.admit_frame(time_s, max(ready_at_s, arrived_at_s), arrived_at_s=arrived_at_s)
+            except BacklogError:
+                self._send_plan(schedule.hold_slots())
+                schedule.start_connection(ready_at_s := arrived_at_s)
+                continue
+            if is_passed:
+                self.passed_indexes.append(index)
+                ready_at_s = max(ready_at_s, arrived_at_s) + works_s[index]
+                self.link.run_slots(ready_at_s)
+                self._send_plan(assignment := schedule.assignment)
+                if timing := self.timing.observe_frame(assignment, ready_at_s):
+                    fields = assignment.slot.number, schedule.source_time_s, MODEL.digest, OBJECTS, timing
+                    self.link.mailbox.add_frame(FrameDetected(index, *fields))
+        self.link.run_slots(ready_at_s + MAX_WAIT_S)
+        self.records = self.link.records
+
+    def _send_plan(self, assignment):
+        if plan := self.timing.build_plan(assignment):
+            self.link.schedule.add_slots(plan)
+
+    def list_waits_s(self, first_index):
+        """Return each frame's time from its arrival to its slot, which is infinite for a missed one."""
+        read_times_s = {record.frame_index: record.read_at_s for record in self.records}
+        indexes = [index for index in self.passed_indexes if index >= first_index]
+        return np.array([read_times_s.get(index, math.inf) - self._arrivals_s[index] for index in indexes])
+
+    def compute_timely_fraction(self, first_index):
+        return np.mean(self.list_waits_s(first_index) + self._response_time_s <= REPLY_TIMEOUT_S)
+
+    def compute_released_fraction(self, first_index):
+        return np.isfinite(self.list_waits_s(first_index)).mean()
+
+    def compute_request_fraction(self):
+        return np.mean([record.has_request for record in self.records[len(self.records) // 2 :]])
+
+
+def draw_jitter_s(count, scale_s=0.001):
+    return np.random.default_rng(0).exponential(scale_s, count)
+
+
+@pytest.mark.parametrize(
+    ("source_fps", "fps"), [(1, 1), (5, 5), (15, 15), (29.97, 30), (60, 60), (16, 15), (25, 15), (30, 15), (25, 2)]
+)
+def test_wait_settles_just_above_the_work(source_fps, fps):
+    count = round(300 * source_fps / min(fps, source_fps))
+    run = LiveRun(np.arange(count) / source_fps, draw_jitter_s(count), fps=fps)
+    assert len(run.passed_indexes) == pytest.approx(300 - fps, abs=2)
+    assert run.compute_timely_fraction(count // 3) > 0.98
+    assert np.median(run.list_waits_s(count // 3)) < WORK_S + 0.01
+    assert run.compute_request_fraction() < 0.1
+
+
+@pytest.mark.parametrize("clock_rate", [0.99, 0.9999, 1.001, 1.02, 1.2])
+def test_slots_follow_a_drifting_clock(clock_rate):
+    run = LiveRun(np.arange(1800) / 15, draw_jitter_s(1800), clock_rate=clock_rate)
+    assert run.compute_timely_fraction(1200) > 0.98
+    assert run.compute_request_fraction() < (0.03 if abs(clock_rate - 1) < 0.002 else 0.25)
+
+
+@pytest.mark.parametrize("delay_s", [0.08, 0.3, 1.2])
+def test_late_frame_loses_only_the_slots_that_pass(delay_s):
+    run = LiveRun(np.arange(900) / 15, delay_s * (np.arange(900) % 300 == 200))
+    lost_count = np.count_nonzero(run.list_waits_s(100) > 0.04)
+    assert 3 <= lost_count <= 3 * math.ceil(delay_s / (1 / 15 - WORK_S))
+
+
+def test_keyframes_that_are_80_ms_late_cost_only_themselves():
+    run = LiveRun(np.arange(900) / 15, draw_jitter_s(900) + 0.08 * (np.arange(900) % 30 == 0))
+    assert run.compute_timely_fraction(150) > 0.96
+
+
+def test_short_round_trip_gives_late_keyframes_their_slots():
+    run = LiveRun(np.arange(900) / 15, 0.08 * (np.arange(900) % 30 == 0), response_time_s=0.02)
+    assert run.compute_timely_fraction(150) == 1
+
+
+def test_wait_shrinks_when_the_round_trip_grows():
+    timing, schedule, waits_s = LiveTiming(), LiveSchedule(15), []
+    for index in range(1, 400):
+        timing.observe_responses([0.02 if index < 200 else 0.1], REPLY_TIMEOUT_S)
+        if schedule.admit_frame(index / 15, START_S + index / 15):
+            ready_at_s = START_S + index / 15 + (WORK_S if index % 30 else 0.09)
+            waits_s.append(timing.observe_frame(schedule.assignment, ready_at_s).wait_s)
+    assert waits_s[190] > 0.09 and waits_s[208] < 0.02
+
+
+@pytest.mark.parametrize("delays_s", [(2 / 15, 1 / 15, 0), (4 / 15, 3 / 15, 2 / 15, 1 / 15, 0)], ids=["3", "5"])
+def test_frames_in_bursts_are_released_and_reported(delays_s):
+    run = LiveRun(np.arange(900) / 15, np.resize(delays_s, 900), work_s=0.001)
+    assert run.compute_released_fraction(300) > 0.99
+    assert run.timing.is_camera_late
+
+
+def test_slow_link_to_the_edge_is_not_reported_as_a_late_camera():
+    run = LiveRun(np.arange(300) / 15, response_time_s=0.14)
+    assert run.compute_released_fraction(100) == 1 and not run.timing.is_camera_late
+
+
+@pytest.mark.parametrize(
+    "times_s",
+    [
+        np.round(np.arange(900) / 15 * 25) / 25,
+        np.arange(900) / 15 + np.random.default_rng(1).normal(0, 0.005, 900),
+        np.arange(900) // 3 / 5 + np.arange(900) % 3 / 1000,
+        np.delete(np.arange(1000), np.random.default_rng(1).choice(1000, 100, replace=False)) / 15,
+    ],
+    ids=["15 of 25", "jitter", "bursts", "lost frames"],
+)
+def test_uneven_timestamps_get_their_slots(times_s):
+    run = LiveRun(times_s, response_time_s=0.06, work_s=0.002)
+    assert len(run.passed_indexes) > 0.96 * len(times_s)
+    assert run.compute_released_fraction(300) > 0.98
+
+
+@pytest.mark.parametrize(("fps", "new_fps"), [(15, 5), (5, 15), (15, 14), (15, 12.5), (2, 15)])
+def test_slots_follow_a_change_of_the_frame_rate(fps, new_fps):
+    times_s = np.cumsum([1 / fps] * 20 * fps + [1 / new_fps] * 400)
+    run = LiveRun(times_s)
+    assert len(run.passed_indexes) >= len(times_s) - fps - 5
+    assert run.compute_timely_fraction(20 * fps + round(8 * new_fps)) > 0.98
+    assert np.diff([record.read_at_s for record in run.records[-100:]]).mean() == pytest.approx(1 / new_fps, rel=0.01)
+
+
+@pytest.mark.parametrize("backlog_s", [0.05, 1.9, 4])
+def test_arrival_and_work_times_move_no_slot_without_a_request(monkeypatch, backlog_s):
+    """The longest backlog ends the connection. The others precede a change of the frame rate."""
+
+    def list_read_times_s(*arguments, **options):
+        with seed_noise("twin"):
+            return [record.read_at_s for record in LiveRun(times_s, *arguments, **options).records[:250]]
+
+    monkeypatch.setattr(mailbox_module, "can_carry_request", lambda sequence: False)
+    times_s = np.cumsum([1 / 15] * 100 + [1 / (15 if backlog_s > 2 else 5)] * 300)
+    delays_s = draw_jitter_s(400, 0.01) * (times_s > 1.2)
+    work_s = np.where(np.arange(400) == 95, backlog_s, WORK_S)
+    assert list_read_times_s(delays_s, work_s=work_s) == pytest.approx(list_read_times_s(), abs=1e-6, rel=0)
+
+
+def test_slots_end_soon_after_the_source_and_resume_with_it():
+    times_s = np.concatenate([np.arange(150), 210 + np.arange(150)]) / 15
+    run = LiveRun(times_s)
+    assert np.diff([record.read_at_s for record in run.records]).max() > 1
+    assert run.compute_timely_fraction(152) > 0.98
+
+
+def test_wait_has_an_upper_limit():
+    schedule = LiveSlots()
+    for _ in range(100):
+        schedule.apply_request(8)
+    assert schedule.wait_s == MAX_WAIT_S
+
+
+def test_decoys_rarely_make_a_request():
+    reader = RequestReader()
+    releases = (create_release(None, cost=LEVEL_COSTS[-1], layout=LAYOUT) for _ in range(10_000))
+    assert sum(reader.observe_statuses(release.statuses) is not None for release in releases) <= 3
+
+
+def run_file(timestamps_s, works_s, *, is_real_time=False, period_s=0.0):
+    """Return the slots of a file whose frames take `works_s` each."""
+    plan = FramePlan(2 * np.arange(len(timestamps_s)), np.asarray(timestamps_s))
+    link, ready_at_s = Link(FileSlots(plan, is_real_time=is_real_time)), 0.0
+    link.schedule.start_slots(StartFile(period_s, 0.3), 0)
+    for index, work_s in enumerate(np.broadcast_to(works_s, len(timestamps_s))):
+        while len(link.records) <= index - FILE_LOOKAHEAD_COUNT:
+            ready_at_s = max(ready_at_s, link.schedule.read_at_s)
+            link.run_slots(ready_at_s)
+        link.run_slots(ready_at_s := ready_at_s + work_s)
+        link.mailbox.add_frame(FrameDetected(index, 2 * index, timestamps_s[index], MODEL.digest, OBJECTS))
+    link.run_slots(1e9)
+    assert [record.number for record in link.records] == plan.frame_indexes.tolist()
+    return link.records
+
+
+def test_file_has_a_fixed_rate_whatever_its_frames_take():
+    records = run_file(np.arange(300) / 15, np.random.default_rng(0).uniform(0, 0.025, 300))
+    assert np.diff([record.read_at_s for record in records]) == pytest.approx(MIN_PERIOD_S)
+
+
+@pytest.mark.parametrize("work_s", [0.02, 0.05, 0.3])
+def test_file_slows_down_for_a_slow_board(work_s):
+    records = run_file(np.arange(1000) / 15, work_s)
+    assert collections.Counter(record.frame_index for record in records[100:])[None] < 9
+    assert records[-1].read_at_s < 2 * 1000 * work_s
+
+
+def test_service_returns_to_real_time_after_a_stall():
+    timestamps_s = np.round(np.arange(900) / 15 * 25) / 25
+    records = run_file(timestamps_s, np.where(np.arange(900) == 50, 3, WORK_S), is_real_time=True, period_s=0.06)
+    assert records[-1].read_at_s - records[-151].read_at_s == pytest.approx(10, abs=0.05)
