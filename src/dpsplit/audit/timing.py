@@ -97,7 +97,7 @@ class TimingSettings:
 
 
 def run_timing_audit(settings: TimingSettings, cases: Sequence[TimingCase] = CASES) -> dict[str, Any]:
-    """Run the cases side by side. Both processes of a device share their cores, so that its pixel work has an effect."""
+    """Run the cases side by side. Both processes of a device share its cores, so that pixel work has an effect."""
 
     async def run_cases() -> list[dict[str, Any]]:
         free_cores = asyncio.Queue[list[int]]()

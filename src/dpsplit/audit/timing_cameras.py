@@ -25,7 +25,7 @@ from dpsplit.common.child_process import ParentConnection
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.detector.frames import INPUT_SCALE, Pixels
-from dpsplit.device.device import Device
+from dpsplit.device.device import RELEASE_WAIT_S, Device
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
 from dpsplit.device.link_connection import run_with_link
 from dpsplit.device.result_files import LineFile
@@ -189,9 +189,10 @@ async def _run_control(runtime: Runtime, camera: SecretCamera, on_result: Callab
     device = Device(runtime, camera=Camera(view=view), on_result=write_result, home_edge=_EDGE_NAME)
     task = asyncio.create_task(device.run())
     await device.wait_until_online()
+    age_s = 0 if lines else RELEASE_WAIT_S  # without an output, the release follows the pixel work at once
     for index, bit in enumerate(camera.secret_bits):
         captured_at_s = time.monotonic()
-        device.submit_frame(Frame(index, index / camera.fps, captured_at_s, inputs[bit]))
+        device.submit_frame(Frame(index, index / camera.fps, captured_at_s - age_s, inputs[bit]))
         await asyncio.sleep(captured_at_s + 1 / camera.fps - time.monotonic())
     task.cancel()
     await asyncio.wait([task])

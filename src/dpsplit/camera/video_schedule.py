@@ -132,15 +132,16 @@ class _SlotPlan:
         return origin_s + round((time_s - origin_s) / interval_s) * interval_s
 
     def extend_plan(self, lead_s: float) -> None:
-        """Plan the slots from the latest timestamp until `lead_s` after it."""
+        """Plan the slots from the latest timestamp until at least `lead_s` after it."""
         time_s = self._times_s[-1]
-        if time_s >= self._fitted_at_s + _FIT_INTERVAL_S:
-            self._fitted_at_s = time_s
-            self._fit = self._fit_grid()
+        if time_s < self._fitted_at_s + _FIT_INTERVAL_S and self.last_slot.time_s >= time_s + lead_s:
+            return
+        self._fitted_at_s = time_s
+        self._fit = self._fit_grid()
         origin_s, interval_s, deviation_s, _ = self._fit
         is_decimated = interval_s * _RATE_TOLERANCE < self.period_s
         tolerance_s = max(interval_s / 2, 0 if is_decimated else _JITTER_TOLERANCE_FACTOR * deviation_s)
-        end_s = time_s + max(lead_s, _MIN_PLAN_LEAD_COUNT * max(interval_s, self.period_s))
+        end_s = time_s + max(lead_s + _FIT_INTERVAL_S, _MIN_PLAN_LEAD_COUNT * max(interval_s, self.period_s))
         self._due_s = max(self._due_s, time_s - interval_s / 4)
         while self.last_slot.time_s < end_s:
             min_gap_s = self.period_s * (1 - _ROUNDING_TOLERANCE) if self._has_min_interval else interval_s / 2

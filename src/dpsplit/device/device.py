@@ -51,7 +51,7 @@ class Device:
         self.processor = FrameProcessor(self.detector)
         # The link's timers are in this loop, and end each slot by its frame's deadline.
         self.results = ResultQueue(on_result, has_capture_times=True, has_timer=False)
-        port = LinkPort(self._send_to_camera, lambda: None, 0, lambda release_at_s: None)
+        port = LinkPort(self._send_to_camera, self._send_to_camera, lambda: None, 0, lambda release_at_s: None)
         self._runner = SlotRunner(
             runtime, camera, held, LiveSlots(RELEASE_WAIT_S), port, home_edge=home_edge, call_at=call_at
         )

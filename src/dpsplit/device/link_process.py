@@ -81,6 +81,7 @@ class _ParentWriter(logging.Handler):
         self._socket = parent.socket
         self._quiet_interval_s = quiet_interval_s
         self._backlog = bytearray()
+        self._deferred_content = b""
         self._backlog_lock = threading.RLock()  # the threads that write files log too
         self._due_times_s: list[float] = []  # a heap of the releases that are noised and have not left
         self.next_release_s = float("inf")  # of the next slot of any camera
@@ -91,9 +92,16 @@ class _ParentWriter(logging.Handler):
 
     def send_message(self, camera_number: int | None, message: object) -> None:
         with self._backlog_lock:
-            self._backlog += pack_message((camera_number, message))
+            self._backlog += self._deferred_content + pack_message((camera_number, message))
+            self._deferred_content = b""
         if not self._due_times_s and time.monotonic() < self.next_release_s - self._quiet_interval_s:
             self.flush_backlog()
+
+    def defer_message(self, camera_number: int, message: object) -> None:
+        """Send `message` before the next one, deferred or not."""
+        with self._backlog_lock:
+            self._backlog += self._deferred_content
+            self._deferred_content = pack_message((camera_number, message))
 
     def pause_until_release(self, release_at_s: float) -> None:
         """Queue the messages until the release of that time has left."""
@@ -167,6 +175,7 @@ class _LinkProcess:
         runtime = Runtime(options.configuration, Role.DEVICE, options.device_id)
         port = LinkPort(
             functools.partial(self._send_message, number),
+            functools.partial(self._writer.defer_message, number),
             self._read_messages,
             self._noise_allowance_s,
             self._writer.pause_until_release,

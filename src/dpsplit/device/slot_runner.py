@@ -25,6 +25,7 @@ from dpsplit.privacy.release import CleanCells
 from dpsplit.transport.runtime import Runtime
 
 _MIN_CLOCK_STEP_S = 5.0  # a step of the headers' timestamps ends the edge's tracks
+_MAX_DEFERRED_AGE_S = 0.12  # since the capture; a later `SlotStarted` could follow its frame's local result
 _CAPACITY_POLL_INTERVAL_S = 0.02
 _MAX_CAPACITY_WAIT_S = 10.0  # of a recording, for an obstacle to offloading to pass
 _MAX_SERVICE_START_DELAY_S = 2.0
@@ -35,6 +36,7 @@ class LinkPort(NamedTuple):
     """How a `SlotRunner` reaches the half of the device that holds the frames."""
 
     send_message: Callable[[object], None]
+    defer_message: Callable[[object], None]  # sends it with the next one, which saves that half a wake-up
     read_messages: Callable[[], None]  # passes the queued messages to `SlotRunner.handle_message`
     # The cells are read this long before their release leaves, so that its time does not show what they were.
     noise_allowance_s: float
@@ -209,27 +211,27 @@ class SlotRunner:
         self._read_times_s[slot.number] = read_at_s
         held_outcomes: list[DeliverResult] = []
         self._held_outcomes = held_outcomes
+        next_slot_s = schedule.read_at_s if isinstance(schedule, LiveSlots) else math.inf
         clock_offset_s = self._compute_clock_offset_s(slot.captured_at_s - slot.timestamp_s)
-        self.driver.handle_input(
-            SlotDue(
-                slot.number,
-                slot.timestamp_s,
-                slot.captured_at_s,
-                send_at_s,
-                self._get_cells,
-                clock_offset_s,
-                grace_s,
-                schedule.read_at_s,
-            ),
-            now_s,
+        due = SlotDue(
+            slot.number,
+            slot.timestamp_s,
+            slot.captured_at_s,
+            send_at_s,
+            self._get_cells,
+            clock_offset_s,
+            grace_s,
+            next_slot_s if next_slot_s < math.inf else -math.inf,
         )
+        self.driver.handle_input(due, now_s)
         self._held_outcomes = None
         pending = self._machine.latest_slot
         if pending.header and pending.release and can_carry_request(pending.header.sequence):
             status = self._requests.observe_statuses(pending.release.statuses)
             if status is not None:
                 schedule.apply_request(status)
-        self._port.send_message(
+        can_wait = next_slot_s < slot.captured_at_s + _MAX_DEFERRED_AGE_S
+        (self._port.defer_message if can_wait else self._port.send_message)(
             link_messages.SlotStarted(
                 pending.build_outcome(pending.reason or Reason.TIMEOUT),
                 slot.captured_at_s,
