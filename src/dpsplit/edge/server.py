@@ -70,6 +70,7 @@ class _Edge:
             GET_EDGE_STATUS: self._get_status,
             **self._federation.handlers,
             **self._feed.handlers,
+            **self._balancer.handlers,
         }
         async with serve_methods(
             self._runtime, handlers, registry=registry, check_health=self._check_health, check_caller=self._check_caller

@@ -250,6 +250,8 @@ def _process_release(
     cells, has_status = scratch.cells[: cell_count * has_frame], has_frame and frame.sequence % STATUS_INTERVAL == 0
     if has_status:
         status.update_status(session, status_bits, level)
+    if has_frame:
+        status.update_slow_share(session, status_bits, frame.sequence)
     is_single_gap = not is_continuous and session.age_s > _MIN_GAP_SPACING_S
     rated_interval_s = session.mean_interval_s if is_single_gap else frame.interval_s
     frame.state = session.state = status.judge_scene(session, level, rated_interval_s)
