@@ -5,6 +5,7 @@ signature and a run of text. `find_canary` decides on the few datagrams that hav
 """
 
 import asyncio
+from collections.abc import Callable
 from typing import Protocol
 
 import numpy as np
@@ -71,11 +72,14 @@ def find_suspects(messages: list[bytes]) -> list[int]:
 
 
 class MessageOwner(Protocol):
-    def scan_message(self, message: bytes, link_name: str) -> None: ...
+    def scan_message(self, message: bytes) -> None: ...
+
+
+ScanDatagram = Callable[[bytes, MessageOwner], None]
 
 
 def scan_at_once(message: bytes, owner: MessageOwner) -> None:
-    owner.scan_message(message, "a datagram")
+    owner.scan_message(message)
 
 
 class BatchScanner:

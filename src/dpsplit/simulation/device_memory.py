@@ -5,7 +5,9 @@ Dry runs before the fork let all devices share what a first use initialises.
 
 import asyncio
 import ctypes
+import gc
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
@@ -36,6 +38,8 @@ from dpsplit.transport.runtime import Runtime
 _REPETITION_COUNT = 12
 # After these events, the buffers of a model download or of an upload are free.
 RELEASE_EVENTS = ("model_activated", "upload_sent")
+_COLLECTION_THRESHOLD = 20_000  # of new objects; the default would trace each frame's objects while they wait
+_SHARED_THREAD_COUNT = 4  # further threads would only compete with the frames for the interpreter's lock
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 
 _c_library = ctypes.CDLL(None, use_errno=True)
@@ -88,6 +92,17 @@ def limit_threads() -> None:
         _c_library.mallopt(_M_ARENA_MAX, 1)  # `malloc_trim` cannot shrink the heaps of other threads.
         for parameter in (_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD):  # Page faults would double the cost of a norm proof.
             _c_library.mallopt(parameter, 2**25)
+
+
+def prepare_shared_process() -> None:
+    """Call this in the event loop of a process of precomputed devices.
+
+    Their files are not synchronized: a host's disk cannot take four `fsync` calls for each grant of 40,000 devices.
+    A killed process loses no write that way, and no guarantee depends on a device's disk.
+    """
+    os.fsync = lambda descriptor: None  # type: ignore[assignment]
+    gc.set_threshold(_COLLECTION_THRESHOLD)
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_SHARED_THREAD_COUNT))
 
 
 def release_free_memory() -> None:

@@ -1,12 +1,13 @@
 """Latency, rate limits, partitions and losses, applied at the client's end of each link."""
 
 import asyncio
-import functools
 import math
 import random
 import time
 from collections.abc import Awaitable, Callable, Mapping
 from typing import Protocol
+
+from msgspec import Struct
 
 from dpsplit.common.errors import DpsplitError
 from dpsplit.configuration.endpoints import Endpoint
@@ -197,6 +198,17 @@ class SimulatedNetwork(Network):
         await wait_until_linked(self.table, self.row, server_row)
 
 
+class _DelayedDatagram(Struct, gc=False):
+    """One small object, where `functools.partial` takes four. All are out of the cache when the delay ends."""
+
+    channel: "_SimulatedChannel"
+    plaintext: bytes
+    address_number: int
+
+    def __call__(self) -> None:
+        self.channel.transmit_message(self.plaintext, self.address_number)
+
+
 class _SimulatedChannel:
     """Each datagram reads two cells of the fault table, and the others only while one of its ends has a link fault."""
 
@@ -236,9 +248,9 @@ class _SimulatedChannel:
                 self._server_row, len(plaintext), is_request=True, max_delay_s=_MAX_DATAGRAM_QUEUE_S
             )
         if not delay_s:
-            self._transmit_message(plaintext, self._address_number)
+            self.transmit_message(plaintext, self._address_number)
         elif delay_s < math.inf:
-            self._call_at(now_s + delay_s, functools.partial(self._transmit_message, plaintext, self._address_number))
+            self._call_at(now_s + delay_s, _DelayedDatagram(self, plaintext, self._address_number))
 
     def deliver_message(self, plaintext: bytes) -> None:
         if self._fault_counts[self._row] or self._fault_counts[self._server_row]:
@@ -252,7 +264,7 @@ class _SimulatedChannel:
         self._on_message = lambda plaintext: None
         self._call_at(time.monotonic() + _MAX_DATAGRAM_QUEUE_S, self.inner_channel.close)
 
-    def _transmit_message(self, plaintext: bytes, address_number: int) -> None:
+    def transmit_message(self, plaintext: bytes, address_number: int) -> None:
         if self._fault_counts[self._row] or self._fault_counts[self._server_row]:
             network = self._network
             self._follow_address()
@@ -261,7 +273,7 @@ class _SimulatedChannel:
             if network.is_datagram_lost(self._server_row, network.table.request_drop_counts):
                 return
             if network.sum_faults(network.table.stall_counts, self._server_row):
-                retry = functools.partial(self._transmit_message, plaintext, address_number)
+                retry = _DelayedDatagram(self, plaintext, address_number)
                 self._call_at(time.monotonic() + _STALL_POLL_INTERVAL_S, retry)
                 return
         self.inner_channel.send_message(plaintext)

@@ -16,4 +16,6 @@ def observe_clip(detector: CameraDetector, scene: BankCamera) -> list[EmittedObj
         detector.observe_frame(scene.get_frame(first_index + offset), timestamp_s=offset / FRAME_RATE_HZ)
         for offset in (*range(1 - scene.frame_count, 0, _WARM_UP_STRIDE), *range(scene.frame_count))
     ][-scene.frame_count :]
-    return [detector.draw_objects(observation) for observation in observations for _ in range(DRAW_COUNT)]
+    draws = [detector.draw_objects(observation) for observation in observations for _ in range(DRAW_COUNT)]
+    empty_draws = {draw.status: draw for draw in draws if not len(draw.states)}  # one object stays in the cache
+    return [draw if len(draw.states) else empty_draws[draw.status] for draw in draws]

@@ -58,7 +58,7 @@ DEVICES_PREPARED = "devices_prepared"
 START_POLL_INTERVAL_S = 0.5
 # A clip takes 22 MB. Its count does not depend on the machine, so that the seed alone fixes the scenes.
 _DEVICES_PER_CLIP, _MAX_CLIP_COUNT = 16, 64
-_PRECOMPUTED_RESOLUTION_S = 0.002  # of the timers, and so the interval of the batches
+_PRECOMPUTED_RESOLUTION_S = 0.004  # of the timers, and so the interval of the batches
 # At a low frame rate, wake-ups cost more than frames, so all processes share a coarse grid if no link has a delay.
 _SPARSE_RESOLUTION_S, _MAX_SPARSE_FRAME_RATE = 0.02, 500
 _APPROVER_NICENESS = 12  # in a deployment it has a machine of its own, and delays no frame
@@ -247,8 +247,11 @@ class SimulationProgram:
             timers = TimerWheel(_SPARSE_RESOLUTION_S, offset_s=0)
         else:  # a random offset keeps the processes of a busy host from waking together
             timers = TimerWheel(_PRECOMPUTED_RESOLUTION_S, offset_s=random.uniform(0, _PRECOMPUTED_RESOLUTION_S))
+        device_memory.prepare_shared_process()
         shared_socket = SharedSocket()
-        batch_scanner = BatchScanner()
+        # All devices share these bound methods, which then stay in the cache.
+        scan_datagram = BatchScanner().add_message
+        call_at = timers.call_at
         count_result = self._build_result_counter(row)
         camera = Camera(view=CameraView(fps=plans[0].fps, warp_secret=b"unused"))
         update_source = UpdateSource(self._graphs, None, camera.view.letterbox)
@@ -256,9 +259,9 @@ class SimulationProgram:
         for plan in plans:
             recorder = Recorder(self._layout.history_directory, Role.DEVICE, plan.device_id, is_precomputed=True)
             network = SimulatedNetwork(
-                self._table, row, self._server_rows, self._build_link(plan), timers.call_at, shared_socket.open_channel
+                self._table, row, self._server_rows, self._build_link(plan), call_at, shared_socket.open_channel
             )
-            recording_network = recorder.wrap_network(network, batch_scanner)
+            recording_network = recorder.wrap_network(network, scan_datagram)
             scene = self._scenes[plan.index]
             device = PrecomputedDevice(
                 plan,
@@ -272,11 +275,11 @@ class SimulationProgram:
                 update_source=update_source,
                 run_update=functools.partial(self._trainer_pool.compute_update, plan.index, scene.clip_index),
                 model_directory=self._model_directory,
-                call_at=timers.call_at,
+                call_at=call_at,
                 count_result=count_result,
             )
             devices.append(device)
-        schedule = SlotSchedule(devices, timers.call_at, max_delay_s=self._shedder.max_delay_s)
+        schedule = SlotSchedule(devices, call_at, max_delay_s=self._shedder.max_delay_s)
         running_devices = [_RunningDevice(each.runtime, each.recorder, each.driver, each.run) for each in devices]
         await self._run_devices(running_devices, [schedule.run_slots], notify)
 

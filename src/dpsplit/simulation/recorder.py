@@ -16,7 +16,7 @@ from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.protocol.datagrams import get_digest_prefix
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation import recorded_events
-from dpsplit.simulation.batch_scanner import BatchScanner
+from dpsplit.simulation.batch_scanner import ScanDatagram, scan_at_once
 from dpsplit.simulation.history import list_process_runs, read_udp_drop_count
 from dpsplit.simulation.history_events import EventWriter
 from dpsplit.simulation.history_frames import FrameWriter, RecordKind, build_packer, compute_body_digest
@@ -75,12 +75,13 @@ class Recorder:
         self._network: RecordingNetwork | None = None
         self._append_event(recorded_events.RunStarted(read_udp_drop_count() if role == Role.EDGE else None))
 
-    def wrap_network(self, network: Network, batch_scanner: BatchScanner | None = None) -> Network:
+    def wrap_network(self, network: Network, scan_datagram: ScanDatagram = scan_at_once) -> Network:
         """Return the network to give to the role. Injected delays and losses belong in `network`."""
         frame_writer = self._frame_writer if self._is_device else None
         self._network = RecordingNetwork(
-            network, self._append_event, frame_writer, self._scanned_directory, batch_scanner
+            network, self._append_event, frame_writer, self._scanned_directory, scan_datagram
         )
+        self._network.keeps_replies = self._is_detailed
         return self._network
 
     def record_event(self, event: Event) -> None:

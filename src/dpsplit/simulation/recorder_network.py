@@ -19,7 +19,7 @@ from dpsplit.protocol.messages import GET_MODEL, GetModelRequest, GetModelRespon
 from dpsplit.protocol.model_download import ModelDownload
 from dpsplit.protocol.round_messages import SEND_UPLOAD, SUM_UPLOADS, SumUploadsRequest, Upload
 from dpsplit.simulation import recorded_events
-from dpsplit.simulation.batch_scanner import BatchScanner, MessageOwner, scan_at_once
+from dpsplit.simulation.batch_scanner import ScanDatagram, scan_at_once
 from dpsplit.simulation.history_frames import FrameWriter, RecordKind, build_packer, compute_body_digest
 from dpsplit.simulation.recorder_store import describe_store_call
 from dpsplit.transport.network import Channel, Network
@@ -63,11 +63,10 @@ class RecordingNetwork(Network):
         append_event: AppendEvent,
         frame_writer: FrameWriter | None,
         scanned_directory: Path,
-        batch_scanner: BatchScanner | None = None,
+        scan_datagram: ScanDatagram = scan_at_once,
     ) -> None:
-        self.scan_datagram: Callable[[bytes, MessageOwner], None] = (
-            batch_scanner.add_message if batch_scanner else scan_at_once
-        )
+        self.scan_datagram = scan_datagram
+        self.keeps_replies = False
         self._scanned_directory = scanned_directory
         self._network = network
         self._append_event = append_event
@@ -75,7 +74,7 @@ class RecordingNetwork(Network):
         self._call_ids, self._channel_ids = itertools.count(1), itertools.count(1)
         self._reported_call_count = 0
         self._download = ModelDownload(None)
-        self.latest_reply_body = b""
+        self.latest_reply_body = b""  # only if `keeps_replies`
 
     async def exchange(
         self, endpoint: Endpoint, method_name: str, request: bytes, send: Callable[[], Awaitable[bytes]]
@@ -164,7 +163,15 @@ class RecordingNetwork(Network):
 
 
 class _RecordingChannel:
-    __slots__ = ("_channel_id", "_network", "_on_message", "_scan_datagram", "_writer", "inner_channel")
+    __slots__ = (
+        "_channel_id",
+        "_keeps_replies",
+        "_network",
+        "_on_message",
+        "_scan_datagram",
+        "_writer",
+        "inner_channel",
+    )
     inner_channel: Channel
 
     def __init__(
@@ -174,6 +181,7 @@ class _RecordingChannel:
         self._writer = writer
         self._network = network
         self._scan_datagram = network.scan_datagram
+        self._keeps_replies = network.keeps_replies
         self._on_message = on_message
 
     def send_message(self, plaintext: bytes) -> None:
@@ -186,21 +194,26 @@ class _RecordingChannel:
             writer.window, offset, time.monotonic(), remaining_ms, compute_body_digest(body), digest_prefix, spend,
             sequence, cost, len(body), self._channel_id, kind, _REQUEST,
         )  # fmt: skip
-        self._scan_datagram(plaintext, self._network)
+        self._scan_datagram(plaintext, self)
         self.inner_channel.send_message(plaintext)
 
     def receive_message(self, plaintext: bytes) -> None:
         header = plaintext if len(plaintext) >= _REPLY_HEADER_BYTES else _MALFORMED_HEADER
         kind, sequence, status, edge_latency_ms, covered_total, latest_version = _unpack_reply(header)
-        self._network.latest_reply_body = body = plaintext[_REPLY_HEADER_BYTES:]
+        body = plaintext[_REPLY_HEADER_BYTES:]
+        if self._keeps_replies:
+            self._network.latest_reply_body = body
         writer = self._writer
         offset = writer.allocate_record()
         _pack_reply(
             writer.window, offset, time.monotonic(), edge_latency_ms, compute_body_digest(body.rstrip(b"\0")),
             covered_total, sequence, len(body), latest_version, self._channel_id, kind, status, _REPLY,
         )  # fmt: skip
-        self._scan_datagram(plaintext, self._network)
+        self._scan_datagram(plaintext, self)
         self._on_message(plaintext)
+
+    def scan_message(self, message: bytes) -> None:
+        self._network.scan_message(message, "a datagram")
 
     def close(self) -> None:
         self._network.record_closed_channel(self._channel_id)
