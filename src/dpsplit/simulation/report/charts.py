@@ -68,7 +68,7 @@ def draw_timeline(report: dict[str, Any], checked_run: CheckedRun, *, width_inch
 
 
 def draw_latency(checked_run: CheckedRun) -> bytes:
-    axes = _create_axes("milliseconds from tick to result", "results")
+    axes = _create_axes("milliseconds from capture to result", "results")
     counts = checked_run.summary.totals.get("latency_counts", np.zeros(LATENCY_BIN_COUNT))
     counts, bin_ms = counts.reshape(-1, _LATENCY_GROUP_SIZE).sum(axis=1), LATENCY_BIN_MS * _LATENCY_GROUP_SIZE
     axes.stairs(counts, np.arange(len(counts) + 1) * bin_ms, fill=True, color=_BLUE)
