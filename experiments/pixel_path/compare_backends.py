@@ -108,7 +108,7 @@ def measure_cpu_us(run_step, sleep_s):
 def main():
     for parameter in (-1, -3):  # as the device does, glibc keeps freed memory
         ctypes.CDLL(None).mallopt(parameter, 2**25)
-    load_graphs().load_network_session(load_packaged_model())
+    load_graphs().load_network_session(load_packaged_model(), "large")
     before = psutil.Process().memory_full_info()
     start_s = time.process_time()
     run_step = {"numpy": build_numpy_step, "onnx": build_onnx_step, "numba": build_numba_step}[sys.argv[1]]()

@@ -32,8 +32,8 @@ from dpsplit.pretraining.network import convert_codes
 # One deviation of the jitter, in units of the network's four box outputs.
 JITTER_OUTPUTS = torch.tensor([0.8, 0.8, 0.44, 0.44])
 LEVEL_NAMES = ("coarse", "middle", "fine")
-MODEL = load_packaged_model()
-NETWORK = load_network(MODEL, MODEL.class_names).eval().requires_grad_(False)
+MODEL = load_packaged_model().select_network("large")
+NETWORK = load_network(MODEL, "large", MODEL.class_names).eval().requires_grad_(False)
 
 
 class Example(NamedTuple):

@@ -11,6 +11,7 @@ from dpsplit.detector.graphs import Graphs, load_graphs
 from dpsplit.detector.model import (
     PACKAGED_DIRECTORY,
     build_model,
+    join_networks,
     load_model,
     load_packaged_model,
     parse_model,
@@ -108,7 +109,7 @@ def test_invalid_graph_directory_is_refused_with_the_file_name(tmp_path, name, c
     shutil.copytree(PACKAGED_DIRECTORY, tmp_path, dirs_exist_ok=True)
     (tmp_path / name).write_text(content)
     with pytest.raises(InvalidInputError, match=name):
-        Graphs(tmp_path).load_network_session(MODEL)
+        Graphs(tmp_path).load_network_session(MODEL, "large")
 
 
 def test_graphs_of_format_2_are_refused_with_the_way_on(tmp_path):
@@ -116,3 +117,25 @@ def test_graphs_of_format_2_are_refused_with_the_way_on(tmp_path):
     (tmp_path / "moving" / "graphs.json").write_text('{"format_version": 2}')
     with pytest.raises(InvalidInputError, match=r"format version 2.*remove model\.graph_directory"):
         Graphs(tmp_path)
+
+
+def test_networks_keep_their_weights_when_selected_and_joined():
+    model = MODEL.replace_trainable_vector(np.random.default_rng(0).normal(size=len(MODEL.get_trainable_vector())))
+    large, small = map(model.select_network, model.network_names)
+    assert join_networks([large, small]) == model
+    np.testing.assert_equal(
+        large.compute_network_weights() | small.compute_network_weights(), model.compute_network_weights()
+    )
+    with pytest.raises(InvalidInputError, match="has no small network"):
+        large.select_network("small")
+    with pytest.raises(InvalidInputError, match="has no large network"):
+        load_graphs().check_model(small)
+
+
+def test_graphs_of_release_0_3_run_only_models_without_the_small_network(tmp_path):
+    index = json.loads((PACKAGED_DIRECTORY / "graphs.json").read_text())
+    index["weights"] = {name: shape for name, shape in index["weights"].items() if not name.startswith("small.")}
+    (tmp_path / "graphs.json").write_text(json.dumps(index))
+    Graphs(tmp_path).check_model(MODEL.select_network("large"))
+    with pytest.raises(InvalidInputError, match=r"lack its small network.*export-graphs"):
+        Graphs(tmp_path).check_model(MODEL)

@@ -6,14 +6,16 @@ from dpsplit.detector.frames import INPUT_SCALE, INPUT_SHAPE, Letterbox
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.metrics import compute_accuracy
 from dpsplit.detector.model import load_packaged_model
-from dpsplit.detector.network import MAX_CANDIDATE_COUNT, Network
+from dpsplit.detector.network import MAX_CANDIDATE_COUNT, Network, convert_inputs
 from dpsplit.scenes.clips import FIRST_UNSEEN_SEED, SceneSettings, render_clip
 
 GRAPHS, MODEL = load_graphs(), load_packaged_model()
 
 
-def test_packaged_model_finds_unseen_objects_also_after_a_change_of_model():
+@pytest.mark.parametrize("name", MODEL.network_names)
+def test_packaged_model_finds_unseen_objects_also_after_a_change_of_model(name):
     clip, network, detections = render_clip(SceneSettings(FIRST_UNSEEN_SEED, 300)), Network(GRAPHS, MODEL), []
+    network.preferred_name = name
     for index, frame in enumerate(clip.frames):
         if index == 200:
             network.load_model(MODEL.replace_trainable_vector(MODEL.get_trainable_vector() + 1e-3))
@@ -34,3 +36,18 @@ def test_any_weights_give_a_bounded_number_of_finite_candidates():
 def test_frame_of_another_size_is_refused():
     with pytest.raises(ValueError, match="a frame must be uint8"):
         Network(GRAPHS, MODEL).compute_candidates(np.zeros((19, 25, 3), np.uint8), 0)
+
+
+def test_small_network_reads_the_even_pixels_of_a_large_frame():
+    pixels = np.random.default_rng(0).integers(256, size=INPUT_SHAPE, dtype=np.uint8)
+    inputs = Network(GRAPHS, MODEL).observe_frame(pixels, 0)
+    expected = Network(GRAPHS, MODEL.select_network("small")).observe_frame(pixels[::2, ::2], 0)
+    np.testing.assert_equal(convert_inputs(inputs, "small"), expected)
+
+
+def test_large_network_runs_if_the_model_lacks_the_preferred_one():
+    network = Network(GRAPHS, MODEL)
+    network.preferred_name = "small"
+    assert network.name == "small"
+    network.load_model(MODEL.select_network("large"))
+    assert network.name == "large"

@@ -18,8 +18,8 @@ MECHANISM = UpdateMechanism(
 )
 
 
-def build_source(label_directory=None):
-    return UpdateSource(graphs=load_graphs(), label_directory=label_directory, letterbox=Letterbox(512, 192))
+def build_source(label_directory=None, network_name="large"):
+    return UpdateSource(load_graphs(), label_directory, Letterbox(512, 192), network_name)
 
 
 @pytest.mark.parametrize("frame_count", [1, 4])
@@ -27,6 +27,16 @@ def test_update_has_the_same_norm_for_any_number_of_frames(frame_count):
     frames = [TrainingFrame(*pair, index, None) for index, pair in enumerate(PAIRS[:frame_count])]
     norm = np.linalg.norm(build_source().compute_update(MODEL, frames, MECHANISM))
     assert 0.9 * MECHANISM.clip_steps < norm <= MECHANISM.clip_steps
+
+
+@pytest.mark.parametrize(("network_name", "expected_names"), [("large", ["large", "small"]), ("small", ["small"])])
+def test_board_trains_the_networks_that_it_can_afford(network_name, expected_names):
+    frames = [TrainingFrame(*pair, index, None) for index, pair in enumerate(PAIRS[:3])]
+    update = build_source(network_name=network_name).compute_update(MODEL, frames, MECHANISM)
+    model = MODEL.replace_trainable_vector(np.sign(update))
+    assert [
+        name for name in model.network_names if model.select_network(name).get_trainable_vector().any()
+    ] == expected_names
 
 
 def test_labels_come_from_the_frame_or_the_directory_or_the_base_model(tmp_path, monkeypatch):

@@ -10,15 +10,17 @@ from dpsplit.detector.background import stack_blocks
 from dpsplit.detector.geometry import decode_candidates
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
+from dpsplit.detector.network import INPUT_SCALES, INPUT_SHAPES, convert_inputs
 from dpsplit.detector.targets import IGNORED, assign_targets
 from dpsplit.pretraining import objective
 from dpsplit.pretraining.arithmetic import LOGIT_RANGE, Arithmetic
 from dpsplit.pretraining.clips import sample_street_clip, sample_synthetic_clip
-from dpsplit.pretraining.collages import CollageSampler, Photograph, cut_out_objects
+from dpsplit.pretraining.collages import Photograph, build_collage_sampler, cut_out_objects, cut_out_portraits
 from dpsplit.pretraining.depthwise import convolve_depthwise
-from dpsplit.pretraining.examples import build_examples
+from dpsplit.pretraining.examples import build_examples, mark_identities
 from dpsplit.pretraining.export import load_network
-from dpsplit.pretraining.network import INPUT_RANGES, DetectorNetwork, convert_codes
+from dpsplit.pretraining.loss import compute_distillation_losses
+from dpsplit.pretraining.network import NETWORK_TYPES, LargeNetwork, SmallNetwork, convert_codes
 from dpsplit.scenes.sprites import CLASS_NAMES
 
 MODEL = load_packaged_model()
@@ -55,14 +57,19 @@ def test_mirrored_targets_are_those_of_mirrored_labels():
     np.testing.assert_array_equal(batch["targets"][0], expected)
 
 
-def test_int8_graph_gives_the_scores_and_boxes_that_training_sees():
-    batch, session = render_batch(sample_street_clip, range(4)), load_graphs().load_network_session(MODEL)
-    inputs = [objective.stack_planes(convert_codes(batch[name], name, torch.float32)) for name in INPUT_RANGES]
-    expected = load_network(MODEL, CLASS_NAMES)(Arithmetic(), *inputs).detach().numpy().transpose(0, 2, 1)
-    codes = [
-        session.run(None, {name: stack_blocks(batch[name][index].numpy())[None] for name in INPUT_RANGES})[0][0]
-        for index in range(4)
+@pytest.mark.parametrize("network_name", NETWORK_TYPES)
+def test_int8_graph_gives_the_scores_and_boxes_that_training_sees(network_name):
+    batch, network = render_batch(sample_street_clip, range(4)), load_network(MODEL, network_name, CLASS_NAMES)
+    step = 2 // INPUT_SCALES[network_name]
+    planes = {"image": batch["image"][..., ::step, ::step], "motion": batch["motion"]}
+    inputs = [
+        objective.stack_planes(convert_codes(planes[name], value_range, torch.float32))
+        for name, value_range in network.input_ranges.items()
     ]
+    expected = network(Arithmetic(), *inputs).detach().numpy().transpose(0, 2, 1)
+    session = load_graphs().load_network_session(MODEL, network_name)
+    frames = ({name: stack_blocks(batch[name][index].numpy())[None] for name in planes} for index in range(4))
+    codes = [session.run(None, convert_inputs(arrays, network_name))[0][0] for arrays in frames]
     is_candidate = expected[..., 4:].max(2) > -1
     errors = (np.interp(codes, (0, 255), LOGIT_RANGE) - expected.clip(*LOGIT_RANGE))[is_candidate]
     assert is_candidate.sum() > 20
@@ -70,7 +77,7 @@ def test_int8_graph_gives_the_scores_and_boxes_that_training_sees():
 
 
 def test_folded_network_computes_what_the_normalised_one_does():
-    network, inputs = DetectorNetwork(), (torch.randn(2, 48, 16, 16), torch.randn(2, 64, 8, 8))
+    network, inputs = LargeNetwork(), (torch.randn(2, 48, 16, 16), torch.randn(2, 64, 8, 8))
     network.add_normalization()
     for layer in network.list_convolutions():
         layer.normalization.momentum = 1
@@ -106,9 +113,38 @@ def test_collage_labels_lie_on_their_objects():
     photographs = [Photograph(pixels, np.array([[0, 170, 60, 230, 240]], np.float32), NO_BOXES, instances)]
     cutouts = cut_out_objects(photographs)
     assert list(map(len, cutouts)) == [1, 0, 0]
-    sampler, ratios = CollageSampler(photographs, cutouts), []
+    sampler, ratios = build_collage_sampler(photographs), []
     for seed in range(30):
         ((_, frame),) = sampler.sample_clip(np.random.default_rng(seed)).pairs
         for _, left, top, right, bottom in (2 * frame.labels).round().astype(int):
             ratios.append(np.median(frame.pixels[top:bottom, left:right]) / frame.pixels.max())
     assert len(ratios) > 100 and np.mean(np.less(ratios, 0.3)) > 0.95
+
+
+def test_small_network_has_at_most_90_million_multiplications():
+    network, counts = SmallNetwork().eval(), []
+    for layer in network.modules():
+        if isinstance(layer, torch.nn.Conv2d):
+            layer.register_forward_hook(
+                lambda layer, _, output: counts.append(output.numel() * layer.weight[0].numel())
+            )
+    network(Arithmetic(), *(torch.zeros(shape).permute(0, 3, 1, 2) for shape in INPUT_SHAPES["small"].values()))
+    assert 80e6 < sum(counts) <= 90e6
+
+
+def test_distillation_loss_is_least_at_the_teachers_predictions():
+    teacher = torch.randn(1, 7, len(geometry.CENTERS), generator=torch.Generator().manual_seed(0))
+    assert compute_distillation_losses(teacher, teacher) == 0
+    for row in range(7):
+        for change in (-0.5, 0.5):
+            assert compute_distillation_losses(teacher + change * (torch.arange(7) == row)[:, None], teacher) > 10
+
+
+def test_near_person_is_cut_out_and_the_whole_head_is_marked():
+    instances = np.zeros((384, 512), np.uint8)
+    instances[160:270, 215:297] = instances[270:, 160:352] = 1
+    labels = np.array([[0, 160, 160, 352, 384]], np.float32)
+    (portrait,) = cut_out_portraits([Photograph(np.zeros((384, 512, 3), np.uint8), labels, NO_BOXES, instances)])
+    assert portrait.shape == (224, 192, 4)
+    masks = [mark_identities(np.random.default_rng(seed), labels / 2, instances, CLASS_NAMES) for seed in range(8)]
+    assert np.mean([mask[80:135, 108:148] for mask in masks]) > 0.8

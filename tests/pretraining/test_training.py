@@ -64,8 +64,8 @@ def test_more_classes_than_the_packaged_graphs_have_need_their_own_graphs(tmp_pa
 def test_interrupted_training_resumes_from_its_checkpoint(tmp_path, monkeypatch):
     finished_weights = []
 
-    def interrupt_training(network, *_):
-        finished_weights.append(network.get_parameter(HIDDEN_NAME).detach().half().numpy())
+    def interrupt_training(networks, *_):
+        finished_weights.append(networks[0].get_parameter(HIDDEN_NAME).detach().half().numpy())
         raise OSError("interrupted")
 
     with monkeypatch.context() as patch, pytest.raises(OSError, match="interrupted"):
@@ -130,3 +130,12 @@ def test_class_with_another_name_starts_from_the_class_that_detects_its_objects(
     run_training("--data", data_path, "--output", tmp_path / "model")
     weight = load_model(tmp_path / "model").weights[OUTPUT_NAME]
     np.testing.assert_allclose(weight[4:7], MODEL.weights[OUTPUT_NAME][4:7], atol=0.01)
+
+
+def test_model_without_a_small_network_gets_the_packaged_one(tmp_path):
+    (tmp_path / "initial").write_bytes(MODEL.select_network("large").content)
+    run_training("--init", tmp_path / "initial", "--output", tmp_path / "model")
+    name = f"small.{OUTPUT_NAME}"
+    weight = load_model(tmp_path / "model").weights[name]
+    np.testing.assert_allclose(weight, MODEL.weights[name], atol=0.01)
+    assert not np.array_equal(weight, MODEL.weights[name])

@@ -27,7 +27,7 @@ from dpsplit.approval.signed_models import SIGNED_MODELS_FILE_NAME
 from dpsplit.audit.appearances import render_appearance
 from dpsplit.audit.copies import AuditTarget, detect_entries
 from dpsplit.audit.galleries import render_faces
-from dpsplit.clients.approval_policy import compute_graph_digest
+from dpsplit.clients.approval_policy import check_approval, compute_graph_digest
 from dpsplit.clients.model_file import StoredModel, write_model_file
 from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
@@ -61,8 +61,7 @@ from tests.support.store import serve_store
 PACKAGED, TRAINED = load_packaged_model(), build_trained_model()
 
 
-def build_permuted_model():
-    name = f"{PACKAGED.spec.trainable_layers[-1]}.weight"
+def build_permuted_model(name="motion_input.weight"):
     weight = np.random.default_rng(0).permutation(PACKAGED.weights[name], axis=1)
     return build_model(PACKAGED.weights | {name: weight}, PACKAGED.spec, PACKAGED.metadata)
 
@@ -232,14 +231,36 @@ def test_inspection_names_what_is_worse(inspector, monkeypatch):
     )
     assert "no label of the classes a, b, c; pass --data" in inspector.list_faults(renamed, PACKAGED)[0]
     monkeypatch.setattr("dpsplit.approval.inspection.measure_separations", lambda *_: {"face": 99, "plate": 0})
-    [fault] = inspector.list_faults(build_trained_model(1), PACKAGED)
-    assert "another face moves its releases by 99.00" in fault
+    fault, small_fault = inspector.list_faults(build_trained_model(1), PACKAGED)
+    assert fault.startswith("another face moves its releases by 99.00")
+    assert small_fault.startswith("with the small network, another face moves its releases by 99.00")
+
+
+@pytest.mark.parametrize("reference", [PACKAGED, PACKAGED.select_network("large")], ids=["both", "large"])
+def test_inspection_measures_the_small_network(inspector, reference):
+    faults = inspector.list_faults(build_permuted_model("small.stem.weight"), reference)
+    assert "the AP50 of pedestrian falls" in faults[0]
+    assert all(fault.startswith("with the small network, ") for fault in faults)
+
+
+def test_models_and_approvals_of_release_0_3_stay_valid(deployment):
+    """The digests are those that release 0.3 computes for its packaged model and graphs."""
+    model = PACKAGED.select_network("large")
+    assert model.digest.hex() == "4f30e775acf02dd40e4e7d5d6a5fe3fc6532c6ee79b8e1634a109045f6d6464d"
+    assert check_approval(deployment.configuration, model.digest, None) == 0
+    trained = TRAINED.select_network("large")
+    graph_digest = bytes.fromhex("574ec434f09934a7395c2722681dd6b1df881e1cdd82d5e385c525f22cf10d9e")
+    approval = sign_approval(Approval(7, trained.digest, graph_digest), deployment.approval_key)
+    assert check_approval(deployment.configuration, trained.digest, approval) == 7
+    assert list_unattended_faults(trained, PACKAGED, 10) == []
+    assert "outside the basis" in list_unattended_faults(trained, TRAINED, 10)[0]
 
 
 def test_inspection_follows_a_changed_grid_to_the_tracks(inspector):
     model = build_model(PACKAGED.weights, replace(PACKAGED.spec, log_aspects=(2.0, 2.0, -2.0)), {})
-    [fault] = inspector.list_faults(model, PACKAGED)
-    assert "the mAP50 of the edge's tracks" in fault
+    fault, small_fault = inspector.list_faults(model, PACKAGED)
+    assert fault.startswith("the mAP50 of the edge's tracks")
+    assert small_fault.startswith("with the small network, the mAP50 of the edge's tracks")
 
 
 def test_unattended_approval_needs_a_small_change_inside_the_basis():
@@ -280,7 +301,7 @@ def write_configuration(cluster, directory):
 
 def build_backdoored_model():
     """Return other base weights that pass every measurement, as those with an untriggered backdoor do."""
-    name = f"{PACKAGED.spec.trainable_layers[-1]}.bias"
+    name = "motion_input.bias"
     return build_model(PACKAGED.weights | {name: PACKAGED.weights[name] + 0.001}, PACKAGED.spec, PACKAGED.metadata)
 
 
@@ -468,7 +489,7 @@ def test_reference_for_graphs_with_other_class_outputs_is_measured(inspector):
     }
     reference = build_model(weights, replace(PACKAGED.spec, trainable_layers=()), {})
     assert inspector.list_faults(TRAINED, reference) == []
-    assert inspector.measure_pair(TRAINED, reference)[0] == inspector.measure_model(PACKAGED)
+    assert inspector.measure_pair(TRAINED, reference)[0] == inspector.measure_pair(TRAINED, PACKAGED)[0]
 
 
 def install_model(configuration, model, path):

@@ -95,10 +95,10 @@ def run_rounds_in_fog(deployment, *, is_self_labelled):
 
 
 def measure_loss_ratio_in_fog(deployment, *, is_self_labelled):
-    """Return the loss on other clips after five rounds, relative to the base model's."""
+    """Return the highest of the networks' losses on other clips after five rounds, relative to the base model's."""
     model, examples = run_rounds_in_fog(deployment, is_self_labelled=is_self_labelled)
     loss, base_loss = (GradientFunction(GRAPHS, entry).compute_gradient(examples)[0] for entry in (model, MODEL))
-    return loss / base_loss
+    return max(loss / base_loss)
 
 
 def test_rounds_lower_the_loss_on_other_foggy_clips_and_keep_the_history(deployment):

@@ -209,7 +209,8 @@ def test_validation_uses_the_operators_images_whatever_their_classes(tmp_path, c
     examples = [example for sample in samples for example in build_examples(network, sample)[::-2]]
     builder = ModelBuilder(Deployment(tmp_path, overrides={"rounds": {"validation_data": "set"}}).configuration)
     expected_loss, _ = GradientFunction(load_graphs(), network.model).compute_gradient(examples)
-    assert 0 < builder.compute_loss(network.model) == pytest.approx(expected_loss, rel=1e-4)
+    assert expected_loss.min() > 0
+    assert builder.compute_loss(network.model) == pytest.approx(expected_loss, rel=1e-4)
 
 
 async def test_edge_that_restarts_without_a_coordinator_serves_the_version_on_its_disk(cluster):

@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from dpsplit.administration.operator_client import open_operator_client
 from dpsplit.approval import DEFAULT_MAX_NORM
-from dpsplit.approval.inspection import Inspector, Measurement
+from dpsplit.approval.inspection import Inspector, Measurements
 from dpsplit.approval.signed_models import SignedModels
 from dpsplit.clients.approval_policy import MISSING_KEY_REASON, compute_graph_digest
 from dpsplit.clients.registry_client import RegistryClient
@@ -20,7 +20,14 @@ from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError
 from dpsplit.common.files import MAX_MODEL_BYTES, read_bounded_file, write_file_atomically
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.detector.graphs import load_graphs
-from dpsplit.detector.model import FORMAT_VERSION, Model, load_model, load_packaged_model, parse_model
+from dpsplit.detector.model import (
+    FORMAT_VERSION,
+    Model,
+    list_packaged_digests,
+    load_model,
+    load_packaged_model,
+    parse_model,
+)
 from dpsplit.pki.approval_key import KEY_FILE_NAME, format_public_key, load_approval_key
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.approval import Approval, sign_approval, verify_approval
@@ -64,7 +71,7 @@ class Verdict(NamedTuple):
     version: int
     serial: int
     faults: list[str]
-    measurements: tuple[Measurement, ...] = ()  # of the reference and of the version, unless it was refused before
+    measurements: tuple[Measurements, ...] = ()  # of the reference and of the version, unless it was refused before
     action: OperatorAction | None = None  # the log entry of the approval
 
     def describe_outcome(self) -> str:
@@ -75,12 +82,17 @@ class Verdict(NamedTuple):
         """Return each metric's name, and its values for the reference and for the version."""
         if not self.measurements:
             return []
-        expected, actual = (
-            {f"ap50_{name}": value for name, value in entry.ap50.items()}
-            | {f"{subject}_separation": value for subject, value in entry.separations.items()}
-            for entry in self.measurements
-        )
+        expected, actual = map(_name_metrics, self.measurements)
         return [(name, expected.get(name), actual.get(name)) for name in actual | expected]
+
+
+def _name_metrics(measurements: Measurements) -> dict[str, float]:
+    metrics: dict[str, float] = {}
+    for network_name, entry in measurements.items():
+        prefix = "" if network_name == "large" else f"{network_name}_"
+        metrics |= {f"{prefix}ap50_{name}": value for name, value in entry.ap50.items()}
+        metrics |= {f"{prefix}{subject}_separation": value for subject, value in entry.separations.items()}
+    return metrics
 
 
 def read_state(key_directory: Path) -> ApproverState:
@@ -108,6 +120,8 @@ def _parse_or_load_installed_model(content: bytes, configuration: Configuration)
 
 def list_unattended_faults(model: Model, reference: Model, max_norm: float) -> list[str]:
     """Return why `model` needs a person: it differs from `reference` outside the trainable basis, or by too much."""
+    if reference == load_packaged_model() and model.network_names == ("large",):  # Rounds began in release 0.3.
+        reference = reference.select_network("large")
     base, reference_base = model.build_base_model(), reference.build_base_model()
     if base.digest != reference_base.digest:
         return ["it differs from the last model that a person approved outside the basis that rounds train"]
@@ -126,7 +140,7 @@ def find_untrusted_change(model: Model, state: ApproverState, configuration: Con
     with contextlib.suppress(InvalidInputError):  # After an import, this machine needs no file at model.path.
         own_models.append(_parse_or_load_installed_model(b"", configuration))
     origins = [base, *(origin for origin in own_models if origin.build_base_model() == base)]
-    if len(origins) == 1 and base.digest not in state.base_digests | {load_packaged_model().digest}:
+    if len(origins) == 1 and base.digest not in state.base_digests | list_packaged_digests():
         return "its base weights are new to this key"
     norm = min(float(np.linalg.norm(model.get_trainable_vector() - each.get_trainable_vector())) for each in origins)
     return f"it has moved by a norm of {norm:.0f}, above {_MAX_ATTENDED_NORM:g}" if norm > _MAX_ATTENDED_NORM else None

@@ -5,7 +5,7 @@ import math
 import statistics
 from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 from msgspec.structs import replace
@@ -25,7 +25,7 @@ from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.metrics import compute_class_ap50
 from dpsplit.detector.model import Model, build_model
 from dpsplit.detector.network import Arrays, Network
-from dpsplit.detector.spec import list_duplicate_classes
+from dpsplit.detector.spec import NetworkName, list_duplicate_classes
 from dpsplit.detector.view import expand_frame
 from dpsplit.evaluation.footage import Footage, FootageFrame, list_dataset_footage, list_synthetic_footage
 from dpsplit.privacy.emission import SCORE_RANGE
@@ -34,9 +34,12 @@ from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
 from dpsplit.scenes.sprites import CLASS_NAMES
 
 MIN_NEW_CLASS_AP50 = 0.1
+# Of the AP50 of the reference's large network, what a small network needs if the reference has none.
+_MIN_SMALL_AP50_FRACTION = 0.6
 # The mechanism emits a box of this score every second time, so the feed does not follow weaker ones.
 _MIN_SCORE = sum(SCORE_RANGE) / 2
 _MAX_BOX_COUNT_FACTOR, _MAX_SEPARATION_FACTOR, _SEPARATION_TOLERANCE = 2.0, 1.15, 0.15
+_SMALL_PREFIX = "with the small network, "
 _TRACK_NOISE_TOLERANCE = 0.05
 _MAX_SCORED_FRAME_COUNT = 600
 _APPEARANCE_DURATION_S = 0.27  # For the same work, more appearances give a steadier mean than longer ones.
@@ -50,6 +53,9 @@ class Measurement(NamedTuple):
     ap50: dict[str, float]
     boxes_per_frame: float
     separations: dict[Subject, float]
+
+
+Measurements: TypeAlias = dict[NetworkName, Measurement]
 
 
 class _ScoredFrame(NamedTuple):
@@ -160,15 +166,37 @@ class Inspector:
         )
         self._cached_appearances: list[_CachedAppearance] = []
         self._frames: list[_ScoredFrame] = []
-        self.measure_model = functools.lru_cache(maxsize=3)(self._measure_model)
+        self.measure_model = functools.lru_cache(maxsize=6)(self._measure_model)
 
-    def measure_pair(self, model: Model, reference: Model) -> tuple[Measurement, Measurement]:
+    def measure_pair(self, model: Model, reference: Model) -> tuple[Measurements, Measurements]:
         """Return the measurements of `reference`, which may be for graphs with other class outputs, and of `model`."""
-        return self.measure_model(_fit_reference(reference, self._graphs, model.class_names)), self.measure_model(model)
+        reference = _fit_reference(reference, self._graphs, model.class_names)
+        return self._measure_networks(reference), self._measure_networks(model)
+
+    def _measure_networks(self, model: Model) -> Measurements:
+        return {name: self.measure_model(model.select_network(name)) for name in model.network_names}
 
     def list_faults(self, model: Model, reference: Model) -> list[str]:
-        """Return each way in which `model` is worse than `reference`, or could be without a measurement showing it."""
-        (expected, actual), faults = self.measure_pair(model, reference), []
+        """Return each way in which `model` is worse than `reference`, or could be without a measurement showing it.
+
+        Each network is compared with the reference's of that name, or else with the reference's large one.
+        """
+        expected, actual = self.measure_pair(model, reference)
+        faults = self._list_network_faults(model, expected["large"], actual["large"])
+        if model != reference:
+            faults += self._list_class_faults(model, reference, actual["large"])
+        if "small" in actual and actual["small"].ap50:
+            ap50 = {name: _MIN_SMALL_AP50_FRACTION * value for name, value in expected["large"].ap50.items()}
+            expected_small = expected.get("small", expected["large"]._replace(ap50=ap50))
+            faults += [
+                _SMALL_PREFIX + fault for fault in self._list_network_faults(model, expected_small, actual["small"])
+            ]
+        if not faults and model.get_history_digest() != reference.get_history_digest():
+            faults += self._list_track_faults(model, _fit_reference(reference, self._graphs, model.class_names))
+        return faults
+
+    def _list_network_faults(self, model: Model, expected: Measurement, actual: Measurement) -> list[str]:
+        faults = []
         if not actual.ap50:
             faults.append(f"the clips have no label of the classes {', '.join(model.class_names)}; pass --data")
         for name, ap50 in actual.ap50.items():
@@ -179,8 +207,6 @@ class Inspector:
                 )
             elif ap50 < expected.ap50.get(name, 0) - self._max_loss:
                 faults.append(f"the AP50 of {name} falls from {expected.ap50[name]:.3f} to {ap50:.3f}")
-        if model != reference:
-            faults += self._list_class_faults(model, reference, actual)
         label_count = sum(len(frame.labels) for frame in self._frames) / len(self._frames)
         if actual.boxes_per_frame > _MAX_BOX_COUNT_FACTOR * max(expected.boxes_per_frame, label_count, 1):
             faults.append(f"it draws {actual.boxes_per_frame:.1f} boxes per frame, for {label_count:.1f} objects")
@@ -190,13 +216,18 @@ class Inspector:
                     f"another {subject} moves its releases by {separation:.2f} deviations of their noise, "
                     f"up from {expected.separations[subject]:.2f}"
                 )
-        if not faults and model.get_history_digest() != reference.get_history_digest():
-            map50, expected_map50 = map(
-                self._measure_tracks, (model, _fit_reference(reference, self._graphs, model.class_names))
-            )
-            if map50 < max(expected_map50 - self._max_loss - _TRACK_NOISE_TOLERANCE, MIN_NEW_CLASS_AP50):
-                faults.append(f"the mAP50 of the edge's tracks is {map50:.3f}, and was {expected_map50:.3f}")
         return faults
+
+    def _list_track_faults(self, model: Model, reference: Model) -> Iterator[str]:
+        for name in model.network_names:
+            map50 = self._measure_tracks(model.select_network(name))
+            if name in reference.network_names:
+                expected_map50 = self._measure_tracks(reference.select_network(name))
+            else:
+                expected_map50 = _MIN_SMALL_AP50_FRACTION * self._measure_tracks(reference)
+            if map50 < max(expected_map50 - self._max_loss - _TRACK_NOISE_TOLERANCE, MIN_NEW_CLASS_AP50):
+                prefix = _SMALL_PREFIX if name == "small" else ""
+                yield f"{prefix}the mAP50 of the edge's tracks is {map50:.3f}, and was {expected_map50:.3f}"
 
     def _list_class_faults(self, model: Model, reference: Model, actual: Measurement) -> Iterator[str]:
         if model.class_names != reference.class_names and (names := list_duplicate_classes(model.class_names)):

@@ -9,6 +9,7 @@ from dpsplit.cli.model_options import (
     DataOption,
     GraphsOption,
     ModelOption,
+    NetworkOption,
     ProfileOption,
     SeedOption,
     SplitOption,
@@ -55,6 +56,7 @@ def _print_report(report: dict[str, Any]) -> None:
 def evaluate_model(
     profile: ProfileOption = DEFAULT_PROFILE_NAME,
     model: ModelOption = None,
+    network: NetworkOption = "auto",
     data: DataOption = None,
     split: SplitOption = None,
     condition: Annotated[Literal["day", "night", "rain", "fog"], typer.Option(help="Of the synthetic scenes.")] = "day",
@@ -83,10 +85,10 @@ def evaluate_model(
     if data and condition != "day":
         raise InvalidInputError(f"--data = {data}: --condition applies only to synthetic scenes")
     dataset = load_dataset(data, split) if data else None
-    loaded_graphs, loaded_model = load_detector(model, graphs)
+    loaded_graphs, loaded_model = load_detector(model, graphs, network)
     class_names = loaded_model.class_names
 
-    details: dict[str, Any] = {"profile": profile}
+    details: dict[str, Any] = {"profile": profile, "network": loaded_model.network_names[0]}
     if dataset:
         dataset, unscored_classes = _select_model_classes(dataset, class_names)
         footage = list_dataset_footage(dataset)

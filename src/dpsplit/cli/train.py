@@ -62,7 +62,8 @@ def train_model(
     from dpsplit.common.files import write_file_atomically
     from dpsplit.datasets.dataset import load_dataset
     from dpsplit.detector.model import load_initial_model
-    from dpsplit.pretraining.photographs import load_collages
+    from dpsplit.pretraining.collages import build_collage_sampler
+    from dpsplit.pretraining.photographs import label_photographs
     from dpsplit.pretraining.replicas import get_launched_replica
     from dpsplit.pretraining.sources import build_footage_source, build_packaged_source
     from dpsplit.pretraining.training import TrainingSettings, build_spec, train_network
@@ -81,7 +82,11 @@ def train_model(
             dataset = label_videos(video_paths, Path(image_directory), build_progress_printer("labelling frames"))
             counts = ", ".join(f"{name} {count}" for name, count in dataset.count_labels().items())
             stderr_console.print(f"the teacher's labels: {counts}", soft_wrap=True)
-        collages = load_collages(photographs, build_progress_printer("labelling photographs")) if photographs else None
+        collages = None
+        if photographs:
+            collages = build_collage_sampler(
+                label_photographs(photographs, build_progress_printer("labelling photographs"))
+            )
         settings = TrainingSettings(
             duration_s=60 * minutes,
             source=build_footage_source(dataset) if dataset else build_packaged_source(collages),
@@ -104,7 +109,7 @@ def export_model_graphs(
     directory: Path,
     class_count: Annotated[int, typer.Option(min=1, max=128, help="The number of the model's classes.")] = 3,
 ) -> None:
-    """Write the ONNX graphs of the network. They hold no weights."""
+    """Write the ONNX graphs of the networks. They hold no weights."""
     require_module("onnxscript")
     from dpsplit.pretraining.export import export_graphs
 
@@ -142,5 +147,8 @@ def _match_classes(dataset: "Dataset", initial_model: "Model") -> tuple[str, ...
 
 
 def _print_progress(progress: "Progress") -> None:
-    losses = f"detection loss {progress.detection_loss:.1f}, identity loss {progress.identity_loss:.2f}"
-    stderr_console.print(f"{progress.fraction:6.1%} of the schedule, {losses}")
+    losses = (
+        f"{name}: detection loss {detection_loss:.1f}, identity loss {identity_loss:.2f}"
+        for name, (detection_loss, identity_loss) in progress.losses.items()
+    )
+    stderr_console.print(f"{progress.fraction:6.1%} of the schedule; {'; '.join(losses)}", soft_wrap=True)

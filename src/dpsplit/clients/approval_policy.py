@@ -6,25 +6,27 @@ from pathlib import Path
 
 from dpsplit.common.errors import PermissionDeniedError
 from dpsplit.configuration.deployment import Configuration
-from dpsplit.detector.graphs import GRADIENT_FILE_NAME
-from dpsplit.detector.model import FORMAT_VERSION, PACKAGED_DIRECTORY, load_model, load_packaged_model
+from dpsplit.detector.graphs import NETWORK_FILE_NAME, get_graph_path
+from dpsplit.detector.model import FORMAT_VERSION, PACKAGED_DIRECTORY, list_packaged_digests, load_model
+from dpsplit.detector.spec import NETWORK_PREFIXES, NetworkName
 from dpsplit.protocol.approval import verify_approval
 from dpsplit.protocol.signatures import Signed
 
 MISSING_KEY_REASON = "the configuration has no approval.public_key; see `dpsplit models create-key`"
+_ALL_NETWORKS = tuple(NETWORK_PREFIXES)
 
 
 @functools.cache
-def compute_graph_digest(graph_directory: Path | None) -> bytes:
-    """Return the digest of the graphs that run before the noise."""
-    paths = sorted((graph_directory or PACKAGED_DIRECTORY).glob("*.onnx"))
-    digests = (hashlib.sha256(path.read_bytes()).digest() for path in paths if path.name != GRADIENT_FILE_NAME)
+def compute_graph_digest(graph_directory: Path | None, network_names: tuple[NetworkName, ...] = _ALL_NETWORKS) -> bytes:
+    """Return the digest of the networks' graphs that run before the noise."""
+    paths = (get_graph_path(graph_directory or PACKAGED_DIRECTORY, name, NETWORK_FILE_NAME) for name in network_names)
+    digests = (hashlib.sha256(path.read_bytes()).digest() for path in paths if path.exists())
     return hashlib.sha256(b"".join(digests)).digest()
 
 
 def is_installed_model(configuration: Configuration, digest: bytes) -> bool:
-    """Return whether `digest` is that of the packaged model, or of `model.path` on this machine."""
-    if digest == load_packaged_model().digest:
+    """Return whether `digest` is that of a packaged model, or of `model.path` on this machine."""
+    if digest in list_packaged_digests():
         return True
     if (path := configuration.model.path) is None or not path.exists():
         return False
@@ -46,6 +48,8 @@ def check_approval(configuration: Configuration, digest: bytes, signed_approval:
     approval = verify_approval(signed_approval, bytes.fromhex(configuration.approval.public_key))
     if approval.model_digest != digest:
         raise PermissionDeniedError(f"approval {approval.serial} is not for the model {digest.hex()[:12]}")
-    if approval.graph_digest != compute_graph_digest(configuration.model.graph_directory):
+    # An approver without the small network's graph, as in release 0.3, signs only models without that network.
+    directory = configuration.model.graph_directory
+    if approval.graph_digest not in (compute_graph_digest(directory), compute_graph_digest(directory, ("large",))):
         raise PermissionDeniedError(f"approval {approval.serial} is for other graphs than those on this machine")
     return approval.serial

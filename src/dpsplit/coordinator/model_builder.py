@@ -16,7 +16,7 @@ from dpsplit.datasets.dataset import load_dataset
 from dpsplit.detector.frames import INPUT_SHAPE
 from dpsplit.detector.gradients import GradientFunction
 from dpsplit.detector.graphs import load_graphs
-from dpsplit.detector.model import Model, check_model_format, parse_model
+from dpsplit.detector.model import Model, parse_model
 from dpsplit.detector.network import Network
 from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS, UpdateMechanism
 
@@ -42,8 +42,13 @@ class ModelBuilder:
 
     def load_usable_model(self, content: bytes) -> Model:
         """Return the model, or raise InvalidInputError unless a camera can run it."""
-        check_model_format(model := parse_model(content))
-        Network(load_graphs(self._graph_directory), model).compute_candidates(np.zeros(INPUT_SHAPE, np.uint8), 0)
+        model = parse_model(content)
+        graphs = load_graphs(self._graph_directory)
+        graphs.check_model(model)
+        network = Network(graphs, model)
+        for name in model.network_names:
+            network.preferred_name = name
+            network.compute_candidates(np.zeros(INPUT_SHAPE, np.uint8), 0)
         return model
 
     def prepare_round(self, parent: Model) -> None:
@@ -51,11 +56,11 @@ class ModelBuilder:
         if not parent.get_trainable_vector().size:
             raise InvalidInputError("the latest model has no weight that rounds train")
         for model in (parent, parent.build_base_model()):
-            if not math.isfinite(loss := self._compute_cached_loss(model)):
+            if not np.isfinite(loss := self._compute_cached_loss(model)).all():
                 raise InvalidInputError(f"the validation loss of model {model.digest.hex()} is {loss}")
 
-    def compute_loss(self, model: Model) -> float:
-        """Return the mean loss on the validation clips. Their number is fixed, to bound a round's close."""
+    def compute_loss(self, model: Model) -> NDArray[np.float64]:
+        """Return each network's mean loss on the validation clips. Their number is fixed, to bound a round's close."""
         public_data = self._load_public_data(model.build_base_model())
         examples = [example for index in range(VALIDATION_CLIP_COUNT) for example in public_data.load_examples(index)]
         return GradientFunction(load_graphs(self._graph_directory), model).compute_gradient(examples)[0]

@@ -4,6 +4,9 @@ import random
 import threading
 from collections.abc import Callable
 
+import numpy as np
+from numpy.typing import NDArray
+
 from dpsplit.datasets.dataset import Dataset, map_box_classes
 from dpsplit.datasets.labelled_images import LabelledImage
 from dpsplit.detector.gradients import FrameLabels, TrainingSample, build_examples
@@ -62,10 +65,15 @@ class PublicData:
         return sample._replace(labels=labels)
 
 
-def choose_step_fraction(compute_loss_at: Callable[[float], float], *, parent_loss: float, base_loss: float) -> float:
-    """Return the largest fraction of the step that does not regress, or 0. A NaN loss regresses.
+def choose_step_fraction(
+    compute_loss_at: Callable[[float], NDArray[np.float64]],
+    *,
+    parent_loss: NDArray[np.float64],
+    base_loss: NDArray[np.float64],
+) -> float:
+    """Return the largest fraction of the step at which no network's loss regresses, or 0. A NaN loss regresses.
 
     The tolerance is relative to the base model, not to the parent, so that small regressions cannot accumulate.
     """
-    max_loss = max(parent_loss, base_loss * (1 + LOSS_TOLERANCE))
-    return next((fraction for fraction in STEP_FRACTIONS if compute_loss_at(fraction) <= max_loss), 0.0)
+    max_loss = np.maximum(parent_loss, base_loss * (1 + LOSS_TOLERANCE))
+    return next((fraction for fraction in STEP_FRACTIONS if np.all(compute_loss_at(fraction) <= max_loss)), 0.0)

@@ -1,10 +1,10 @@
 """All pixel work of one camera. Everything here derives from the clean frame, and stays on the device."""
 
 from dpsplit.detector.boxes import compute_local_boxes, fuse_reply
-from dpsplit.detector.frames import INPUT_SCALE, Boxes, Pixels, get_planes
+from dpsplit.detector.frames import Boxes, Pixels, get_planes
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
-from dpsplit.detector.network import Network
+from dpsplit.detector.network import INPUT_SCALES, Network
 from dpsplit.detector.sampling import CameraImage, fit_image
 from dpsplit.detector.shifting import CandidateShifter
 from dpsplit.detector.stillness import StillnessMonitor
@@ -46,7 +46,7 @@ class CameraDetector:
 
     def build_input(self, image: CameraImage) -> Pixels:
         """Return the network's input: letterboxed, masked, and secretly distorted."""
-        return self._warp.transform_frame(image)
+        return self._warp.transform_frame(image, INPUT_SCALES[self.network.name])
 
     def mask_frame(self, image: CameraImage) -> Pixels:
         """Return a training frame: letterboxed and masked RGB of `INPUT_SHAPE`."""
@@ -55,7 +55,7 @@ class CameraDetector:
     def observe_frame(self, image: CameraImage, *, timestamp_s: float) -> Observation:
         """Run the network on `image`."""
         image = fit_image(image, self.view.letterbox)
-        frame = self._warp.stack_frame(image, INPUT_SCALE)
+        frame = self._warp.stack_frame(image, INPUT_SCALES[self.network.name])
         motion = self.network.background.add_frame(frame.planes, timestamp_s)
         candidates = self.network.detect_objects({"image": frame.blocks[None], "motion": motion[None]})
         self._shifter = CandidateShifter(candidates, frame.planes, timestamp_s)

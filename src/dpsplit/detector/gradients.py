@@ -9,7 +9,8 @@ from numpy.typing import NDArray
 from dpsplit.detector.frames import FRAME_RATE_HZ, Boxes, Pixels
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
-from dpsplit.detector.network import Arrays, Network
+from dpsplit.detector.network import Arrays, Network, convert_inputs
+from dpsplit.detector.spec import NetworkName
 from dpsplit.detector.targets import assign_targets
 
 _PAIR_INTERVAL_S = 5.0
@@ -59,32 +60,42 @@ def build_examples(network: Network, sample: TrainingSample) -> list[Arrays]:
 
 
 class GradientFunction:
-    """The loss of one model, and its gradient."""
+    """The losses of a model's networks, and their gradient. `network_names` selects some, by default all."""
 
-    def __init__(self, graphs: Graphs, model: Model) -> None:
-        self._session, self._model, self._bases = graphs.gradient_session, model, model.get_bases()
-        self._weights, self._class_slot_count = model.compute_network_weights(), graphs.class_slot_count
-        self._input_names = [node.name for node in self._session.get_inputs()]
+    def __init__(self, graphs: Graphs, model: Model, network_names: Sequence[NetworkName] = ()) -> None:
+        self._graphs = graphs
+        self._model = model
+        self._network_names = network_names or model.network_names
+        self._weights = model.compute_network_weights()
 
     def compute_layer_gradients(
         self, example: Arrays, *, protects_priority_class: bool = False
-    ) -> tuple[float, list[NDArray[np.float32]]]:
-        """Return the loss of one frame, and each trainable layer's gradient as a matrix of (outputs, inputs + 1).
+    ) -> tuple[list[float], dict[str, NDArray[np.float32]]]:
+        """Return each network's loss of one frame, and each trainable layer's gradient as (outputs, inputs + 1).
 
         With `protects_priority_class`, that class's logit gets a gradient only where the label has that class. A
         teacher misses more cyclists than anything else, and would teach the network to miss them too.
         """
-        negative_weights = np.ones(self._class_slot_count, np.float32)
+        negative_weights = np.ones(self._graphs.class_slot_count, np.float32)
         if protects_priority_class and self._model.spec.priority_class_index is not None:
             negative_weights[self._model.spec.priority_class_index] = 0
-        arrays = self._weights | example | {"negative_weights": negative_weights}
-        loss, *gradients = self._session.run(None, {name: arrays[name] for name in self._input_names})
-        return float(loss), gradients
+        losses = []
+        gradients: dict[str, NDArray[np.float32]] = {}
+        for network_name in self._network_names:
+            session = self._graphs.load_gradient_session(network_name)
+            arrays = self._weights | convert_inputs(example, network_name) | {"negative_weights": negative_weights}
+            loss, *matrices = session.run(None, {node.name: arrays[node.name] for node in session.get_inputs()})
+            losses.append(float(loss))
+            gradients.update(zip(self._graphs.list_trainable_layers([network_name]), matrices, strict=True))
+        return losses, gradients
 
     def compute_gradient(
         self, examples: Sequence[Arrays], *, protects_priority_class: bool = False
-    ) -> tuple[float, NDArray[np.float32]]:
-        """Return the mean loss of `examples`, and its gradient with respect to the trainable vector."""
+    ) -> tuple[NDArray[np.float64], NDArray[np.float32]]:
+        """Return each network's mean loss of `examples`, and their sum's gradient in the trainable vector.
+
+        The gradient is zero in the coefficients of a network that is not selected.
+        """
         losses, gradients = zip(
             *(
                 self.compute_layer_gradients(arrays, protects_priority_class=protects_priority_class)
@@ -93,7 +104,9 @@ class GradientFunction:
             strict=True,
         )
         parts = [
-            (basis.left.T @ np.mean(matrices, 0) @ basis.right).ravel()
-            for basis, matrices in zip(self._bases.values(), zip(*gradients, strict=True), strict=True)
+            basis.left.T @ np.mean([matrices[layer] for matrices in gradients], 0) @ basis.right
+            if layer in gradients[0]
+            else np.zeros(basis.coefficient_shape, np.float32)
+            for layer, basis in self._model.get_bases().items()
         ]
-        return float(np.mean(losses)), np.concatenate(parts)
+        return np.mean(losses, 0), np.concatenate(parts, axis=None)

@@ -2,7 +2,7 @@
 
 import functools
 import weakref
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from pathlib import Path
 from typing import Any, TypeAlias
 
@@ -14,11 +14,13 @@ from numpy.typing import NDArray
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import MAX_MODEL_BYTES, read_bounded_file
 from dpsplit.detector.model import PACKAGED_DIRECTORY, Model, Weights, check_model_format
+from dpsplit.detector.spec import NETWORK_PREFIXES, NetworkName, get_network_name
 
 Session: TypeAlias = onnxruntime.InferenceSession
 
 INDEX_FILE_NAME = "graphs.json"
-NETWORK_FILE_NAME, GRADIENT_FILE_NAME = "network.onnx", "gradient.onnx"
+NETWORK_FILE_NAME = "network.onnx"
+GRADIENT_FILE_NAME = "gradient.onnx"
 _FORMAT_VERSION = 3
 
 # `ORT_DISABLE_TELEMETRY` has no effect in a program that has initialised ONNX Runtime before it imports dpsplit.
@@ -43,6 +45,10 @@ def create_session(
         raise InvalidInputError(f"{path}: {error}") from error
 
 
+def get_graph_path(directory: Path, network_name: NetworkName, file_name: str) -> Path:
+    return directory / f"{NETWORK_PREFIXES[network_name]}{file_name}"
+
+
 class _GraphIndex(msgspec.Struct):
     format_version: int
     class_slot_count: int
@@ -62,7 +68,7 @@ def _list_shapes(weights: Weights) -> dict[str, tuple[int, ...]]:
 
 
 class Graphs:
-    """The graphs of one architecture. Each is loaded at its first use."""
+    """The graphs of the networks of one architecture. Each is loaded at its first use."""
 
     def __init__(self, directory: Path) -> None:
         path = directory / INDEX_FILE_NAME
@@ -77,29 +83,48 @@ class Graphs:
             raise InvalidInputError(f"{path}: {error}") from error
         if index.format_version != _FORMAT_VERSION:
             raise InvalidInputError(f"{path}: format_version is {index.format_version}, expected {_FORMAT_VERSION}")
-        self.directory, self._weight_shapes = directory, index.weights
-        self.class_slot_count, self.trainable_layers = index.class_slot_count, index.trainable_layers
-        self._sessions = weakref.WeakValueDictionary[bytes, Session]()
+        self.directory = directory
+        self.class_slot_count = index.class_slot_count
+        self._trainable_layers = index.trainable_layers
+        self._weight_shapes = index.weights
+        self._sessions = weakref.WeakValueDictionary[tuple[bytes, NetworkName], Session]()
+        self._latest_sessions: dict[NetworkName, Session] = {}
+        self._gradient_sessions: dict[NetworkName, Session] = {}
 
     def __reduce__(self) -> tuple[Any, ...]:
         return load_graphs, (self.directory,)
 
-    @functools.cached_property
-    def gradient_session(self) -> Session:
-        """Its weights are inputs, so all model versions share it. An arena would keep its peak memory allocated."""
-        return create_session(self.directory / GRADIENT_FILE_NAME, has_arena=False)
+    def list_trainable_layers(self, network_names: Container[NetworkName]) -> tuple[str, ...]:
+        return tuple(layer for layer in self._trainable_layers if get_network_name(layer) in network_names)
 
-    def load_network_session(self, model: Model) -> Session:
-        """Return a session whose constants are the model's weights. The cameras of one process share it."""
-        if (session := self._sessions.get(model.digest)) is None:
-            self.check_model(model)
-            session = create_session(self.directory / NETWORK_FILE_NAME, constants=model.compute_network_weights())
+    def load_gradient_session(self, network_name: NetworkName) -> Session:
+        """Its weights are inputs, so all model versions share it. An arena would keep its peak memory allocated."""
+        if network_name not in self._gradient_sessions:
+            path = get_graph_path(self.directory, network_name, GRADIENT_FILE_NAME)
+            self._gradient_sessions[network_name] = create_session(path, has_arena=False)
+        return self._gradient_sessions[network_name]
+
+    def load_network_session(self, model: Model, network_name: NetworkName) -> Session:
+        """Return a session whose constants are the network's weights. The cameras of one process share it."""
+        if (session := self._sessions.get((model.digest, network_name))) is None:
+            self.check_networks(model)
+            weights = model.compute_network_weights()
+            session = create_session(
+                get_graph_path(self.directory, network_name, NETWORK_FILE_NAME),
+                constants={name: weight for name, weight in weights.items() if get_network_name(name) == network_name},
+            )
             # The latest session outlasts its network, so that processes forked later share it.
-            self._sessions[model.digest] = self._latest_session = session
+            self._sessions[model.digest, network_name] = self._latest_sessions[network_name] = session
         return session
 
     def check_model(self, model: Model) -> None:
-        """Raise InvalidInputError unless these graphs can run and train `model`."""
+        """Raise InvalidInputError unless `model` is complete, and these graphs can run and train it."""
+        self.check_networks(model)
+        if "large" not in model.network_names:
+            raise InvalidInputError("the model has no large network")
+
+    def check_networks(self, model: Model) -> None:
+        """Raise InvalidInputError unless these graphs can run and train each network that `model` has."""
         check_model_format(model)
         prefix = f"the model does not fit the graphs in {self.directory}"
         if len(model.class_names) > self.class_slot_count:
@@ -107,16 +132,24 @@ class Graphs:
                 f"{prefix}: it has {len(model.class_names)} classes, and they have {self.class_slot_count} class "
                 f"outputs; see `dpsplit export-graphs`"
             )
-        if model.spec.trainable_layers not in ((), self.trainable_layers):
+        network_names = model.network_names or ("large",)
+        expected_shapes = {
+            name: shape for name, shape in self._weight_shapes.items() if get_network_name(name) in network_names
+        }
+        if missing_names := set(network_names) - set(map(get_network_name, expected_shapes)):
             raise InvalidInputError(
-                f"{prefix}: its trainable_layers are {model.spec.trainable_layers}, expected {self.trainable_layers}"
+                f"{prefix}: they lack its {min(missing_names)} network; write new ones with `dpsplit export-graphs`"
+            )
+        if model.spec.trainable_layers not in ((), expected_layers := self.list_trainable_layers(network_names)):
+            raise InvalidInputError(
+                f"{prefix}: its trainable_layers are {model.spec.trainable_layers}, expected {expected_layers}"
             )
         shapes = _list_shapes(model.get_base_weights())
-        for name in sorted(shapes.keys() | self._weight_shapes.keys()):
-            if shapes.get(name) != self._weight_shapes.get(name):
+        for name in sorted(shapes.keys() | expected_shapes.keys()):
+            if shapes.get(name) != expected_shapes.get(name):
                 raise InvalidInputError(
                     f"{prefix}: its weight {name} is {shapes.get(name, 'absent')}, "
-                    f"expected {self._weight_shapes.get(name, 'none')}"
+                    f"expected {expected_shapes.get(name, 'none')}"
                 )
 
 

@@ -1,10 +1,10 @@
-"""A model file: safetensors with a ModelSpec and the weights of the device's network."""
+"""A model file: safetensors with a ModelSpec and the weights of the device's networks."""
 
 import functools
 import hashlib
 import json
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple, TypeAlias
@@ -12,11 +12,19 @@ from typing import Any, NamedTuple, TypeAlias
 import msgspec
 import numpy as np
 import safetensors.numpy
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import MAX_MODEL_BYTES, read_bounded_file
-from dpsplit.detector.spec import ModelSpec, check_class_names, find_default_priority_class
+from dpsplit.detector.spec import (
+    NETWORK_PREFIXES,
+    ModelSpec,
+    NetworkName,
+    check_class_names,
+    find_default_priority_class,
+    get_network_name,
+)
 
 Weights: TypeAlias = Mapping[str, NDArray[np.floating]]
 
@@ -42,7 +50,7 @@ class LayerBasis(NamedTuple):
 
 @dataclass(frozen=True)
 class Model:
-    """`weights` holds the base network, and the basis and the coefficients that rounds train. It is read-only.
+    """`weights` holds the base networks, and the basis and the coefficients that rounds train. It is read-only.
 
     A model of format 1 or 2 can be listed and exported, and does not run.
     """
@@ -61,6 +69,29 @@ class Model:
     def class_names(self) -> tuple[str, ...]:
         return self.spec.class_names
 
+    @functools.cached_property
+    def network_names(self) -> tuple[NetworkName, ...]:
+        """The networks that it has, by descending cost. A model of release 0.3 has only the large one."""
+        names = set(map(get_network_name, self.get_base_weights()))
+        return tuple(name for name in NETWORK_PREFIXES if name in names)
+
+    def select_network(self, network_name: NetworkName) -> "Model":
+        """Return a model with only that network and its coefficients, or raise InvalidInputError if it lacks it."""
+        if network_name not in self.network_names:
+            raise InvalidInputError(f"the model has no {network_name} network; `dpsplit train --init` adds it")
+        if len(self.network_names) == 1:
+            return self
+        weights = {
+            name: weight
+            for name, weight in self.weights.items()
+            if get_network_name(name.removeprefix(BASIS_PREFIX)) == network_name and name != COEFFICIENTS_NAME
+        }
+        layers = tuple(layer for layer in self.spec.trainable_layers if get_network_name(layer) == network_name)
+        if layers:
+            coefficients = self.split_coefficients()
+            weights[COEFFICIENTS_NAME] = np.concatenate([coefficients[layer].ravel() for layer in layers])
+        return build_model(weights, replace(self.spec, trainable_layers=layers), self.metadata)
+
     def get_history_digest(self) -> bytes:
         """Return a digest of what the edge's head reads. Where it is equal, a session's history serves both models."""
         return hashlib.sha256(msgspec.json.encode([self.spec.head, self.class_names, self.spec.log_aspects])).digest()
@@ -76,13 +107,20 @@ class Model:
             for layer in self.spec.trainable_layers
         }
 
-    def compute_network_weights(self) -> dict[str, NDArray[np.float32]]:
-        """Return the weights that the network runs with."""
-        weights = {name: weight.astype(np.float32) for name, weight in self.get_base_weights().items()}
-        vector = self.get_trainable_vector()
+    def split_coefficients(self) -> dict[str, NDArray[np.floating]]:
+        """Return each trainable layer's matrix of coefficients."""
+        matrices, vector = {}, self.weights.get(COEFFICIENTS_NAME, np.empty(0))
         for layer, basis in self.get_bases().items():
-            coefficients, vector = np.split(vector, [math.prod(basis.coefficient_shape)])
-            change = basis.left @ coefficients.reshape(basis.coefficient_shape) @ basis.right.T
+            values, vector = np.split(vector, [math.prod(basis.coefficient_shape)])
+            matrices[layer] = values.reshape(basis.coefficient_shape)
+        return matrices
+
+    def compute_network_weights(self) -> dict[str, NDArray[np.float32]]:
+        """Return the weights that the networks run with."""
+        weights = {name: weight.astype(np.float32) for name, weight in self.get_base_weights().items()}
+        coefficients = self.split_coefficients()
+        for layer, basis in self.get_bases().items():
+            change = basis.left @ coefficients[layer].astype(np.float32) @ basis.right.T
             weights[f"{layer}.weight"] += change[:, :-1].reshape(weights[f"{layer}.weight"].shape)
             weights[f"{layer}.bias"] += change[:, -1]
         return weights
@@ -112,6 +150,14 @@ def build_model(weights: Weights, spec: ModelSpec, metadata: Mapping[str, Any]) 
     fields = {**metadata, "format_version": FORMAT_VERSION, "spec": msgspec.to_builtins(spec)}
     arrays = {name: np.ascontiguousarray(value) for name, value in weights.items()}
     return parse_model(safetensors.numpy.save(arrays, {_METADATA_KEY: json.dumps(fields, sort_keys=True)}))
+
+
+def join_networks(models: Sequence[Model]) -> Model:
+    """Reverse `Model.select_network` for models that rounds can train. The result has the first one's settings."""
+    weights = {name: weight for model in models for name, weight in model.weights.items()}
+    weights[COEFFICIENTS_NAME] = np.concatenate([model.weights[COEFFICIENTS_NAME] for model in models])
+    layers = tuple(layer for model in models for layer in model.spec.trainable_layers)
+    return build_model(weights, replace(models[0].spec, trainable_layers=layers), models[0].metadata)
 
 
 def check_model_format(model: Model) -> None:
@@ -209,6 +255,13 @@ def load_model(path: Path) -> Model:
 @functools.cache
 def load_packaged_model() -> Model:
     return load_model(PACKAGED_MODEL_PATH)
+
+
+@functools.cache
+def list_packaged_digests() -> frozenset[bytes]:
+    """Return the digest of the packaged model, and that of its large network alone, which release 0.3 packaged."""
+    model = load_packaged_model()
+    return frozenset({model.digest, model.select_network("large").digest})
 
 
 def load_initial_model(path: Path | None) -> Model:

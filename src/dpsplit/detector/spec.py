@@ -1,6 +1,8 @@
 """What a model's callers must know about it. It is stored in the model file, and validated on load."""
 
 from collections import Counter
+from collections.abc import Mapping
+from typing import Literal, TypeAlias
 
 import msgspec
 
@@ -8,6 +10,10 @@ from dpsplit.detector.head_settings import HeadSettings
 from dpsplit.privacy.cell_grid import MAX_LOG_ASPECT
 from dpsplit.privacy.layout import ReleaseLayout, get_layout
 
+NetworkName: TypeAlias = Literal["large", "small"]
+
+# Each network's prefix of its weights, layers, graph files and basis. The first one that a model has is its default.
+NETWORK_PREFIXES: Mapping[NetworkName, str] = {"large": "", "small": "small."}
 MAX_CLASS_COUNT = 128
 MAX_CLASS_NAME_LENGTH = 64
 DEFAULT_PRIORITY_CLASS = "cyclist"
@@ -39,6 +45,11 @@ class ModelSpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     @property
     def priority_class_index(self) -> int | None:
         return None if self.priority_class is None else self.class_names.index(self.priority_class)
+
+
+def get_network_name(name: str) -> NetworkName:
+    """Return the network that has the weight or the layer `name`."""
+    return "small" if name.startswith(NETWORK_PREFIXES["small"]) else "large"
 
 
 def check_class_names(class_names: tuple[str, ...]) -> None:

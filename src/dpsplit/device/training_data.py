@@ -13,6 +13,7 @@ from dpsplit.detector.gradients import FrameLabels, FramePair, GradientFunction,
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.network import Network
+from dpsplit.detector.spec import NetworkName
 from dpsplit.detector.teacher import label_frames
 from dpsplit.privacy.update_mechanism import UpdateMechanism
 
@@ -33,21 +34,25 @@ class UpdateSource:
     graphs: Graphs
     label_directory: Path | None
     letterbox: Letterbox
+    network_name: NetworkName = "large"  # the one that the board can afford
 
     def compute_update(
         self, model: Model, frames: list[TrainingFrame], mechanism: UpdateMechanism
     ) -> NDArray[np.int64]:
         """Return the clipped gradient of `frames`. Unless every frame has labels, the base model labels them.
 
+        A board that runs the large network trains both with its labels, and any other trains only the small one.
         `model` may be unapproved, so it shares no state with the network that feeds the mechanism.
         """
-        teacher = Network(self.graphs, model.build_base_model())
+        is_small = self.network_name == "small" and "small" in model.network_names
+        network_names: tuple[NetworkName, ...] = ("small",) if is_small else model.network_names
+        teacher = Network(self.graphs, model.build_base_model().select_network(network_names[0]))
         pairs = [FramePair(frame.previous_pixels, frame.pixels) for frame in frames]
         candidates = [self._find_labels(frame, model) for frame in frames]
         labels = [FrameLabels(boxes, boxes[:0]) for boxes in candidates if boxes is not None]
         if is_self_labelled := len(labels) < len(frames):
             labels = label_frames(teacher, pairs)
-        _, gradient = GradientFunction(self.graphs, model).compute_gradient(
+        _, gradient = GradientFunction(self.graphs, model, network_names).compute_gradient(
             build_examples(teacher, TrainingSample(pairs, labels)), protects_priority_class=is_self_labelled
         )
         return mechanism.clip_update(gradient)

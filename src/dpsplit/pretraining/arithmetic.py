@@ -44,6 +44,10 @@ class Arithmetic:
     def add(self, first: Map, second: Map, output_range: Range = HIDDEN_RANGE) -> Map:
         return F.hardtanh(first + second, *output_range)
 
+    def join_channels(self, first: Map, second: Map) -> Map:
+        """Concatenate two maps of one range."""
+        return torch.cat([first, second], 1)
+
     def upsample(self, maps: Map) -> Map:
         """Turn the quarters of the channels into the positions of a block of 2 x 2."""
         blocks = maps.permute(0, 2, 3, 1).unflatten(3, (2, -1)).transpose(2, 3)

@@ -1,6 +1,6 @@
 """Starting weights from ImageNet: MobileNetV4-Conv-Small (Apache 2.0), from the Hugging Face Hub."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 
 import safetensors.torch
 import torch
@@ -10,7 +10,7 @@ from torch import Tensor
 
 from dpsplit.common.errors import DpsplitError
 from dpsplit.pretraining.arithmetic import Arithmetic
-from dpsplit.pretraining.network import Convolution, DetectorNetwork, convert_codes
+from dpsplit.pretraining.network import Convolution, LargeNetwork, convert_codes
 from dpsplit.pretraining.teacher import IMAGENET_DEVIATION, IMAGENET_MEAN
 
 BACKBONE_NAME = "timm/mobilenetv4_conv_small.e2400_r224_in1k"
@@ -21,7 +21,9 @@ _BLOCK_NAMES = {f"middle_blocks.{index}": f"blocks.2.{source}" for index, source
 _PART_NAMES = {"first": "dw_start", "expansion": "pw_exp", "second": "dw_mid", "projection": "pw_proj"}
 # A normalisation follows each layer, so a layer's scale is free. These bring its outputs into the int8 ranges.
 _OUTPUT_GAIN, _MAX_OUTPUT = 0.5, 5.0
-_STEM_STEP_COUNT, _STEM_CROP_SIZE = 600, 64
+_STEM_STEP_COUNT = 600
+_STEM_BATCH_SIZE = 8
+_STEM_CROP_SIZE = 64
 
 
 def _download_backbone() -> dict[str, Tensor]:
@@ -31,8 +33,8 @@ def _download_backbone() -> dict[str, Tensor]:
         raise DpsplitError(f"cannot download the backbone {BACKBONE_NAME}: {error}") from error
 
 
-def initialize_network(network: DetectorNetwork, sample_images: Callable[[], Tensor]) -> None:
-    """Load the backbone into a network with normalisation. `sample_images` returns uint8 (frames, 3, rows, columns)."""
+def initialize_network(network: LargeNetwork, sample_images: Tensor) -> None:
+    """Load the backbone into a network with normalisation. `sample_images` is uint8 (frames, 3, rows, columns)."""
     checkpoint = _download_backbone()
     sources = {"downsampling": "blocks.1.0.bn1", "appearance": "blocks.1.1.bn1"} | {
         f"{block}.{part}": f"{source}.{source_part}.bn"
@@ -55,7 +57,7 @@ def _load_layer(layer: Convolution, checkpoint: Mapping[str, Tensor], normalizat
     layer.get_parameter("normalization.bias").copy_(factors * biases)
 
 
-def _fit_stem(network: DetectorNetwork, checkpoint: Mapping[str, Tensor], sample_images: Callable[[], Tensor]) -> None:
+def _fit_stem(network: LargeNetwork, checkpoint: Mapping[str, Tensor], sample_images: Tensor) -> None:
     """Fit the stem to the checkpoint's first three layers, which would take half of a frame's time."""
     layers = (
         ("conv_stem", "bn1", 2),
@@ -65,7 +67,7 @@ def _fit_stem(network: DetectorNetwork, checkpoint: Mapping[str, Tensor], sample
     mean, deviation = (torch.tensor(values)[:, None, None] for values in (IMAGENET_MEAN, IMAGENET_DEVIATION))
     optimizer = torch.optim.Adam([*network.stem_input.parameters(), *network.stem_output.parameters()])
     for step in range(_STEM_STEP_COUNT):
-        images = sample_images()
+        images = sample_images[torch.randint(len(sample_images), (_STEM_BATCH_SIZE,))]
         top, left = (int(torch.randint(size - _STEM_CROP_SIZE, ())) for size in images.shape[2:])
         images = images[..., top : top + _STEM_CROP_SIZE, left : left + _STEM_CROP_SIZE]
         # An output of the checkpoint is centred on the first pixel of a block, so its input is shifted.
@@ -77,7 +79,7 @@ def _fit_stem(network: DetectorNetwork, checkpoint: Mapping[str, Tensor], sample
             maps = F.conv2d(expected, weight, None, stride, weight.shape[2] // 2)
             expected = F.batch_norm(maps, statistics[0], statistics[1], statistics[2], statistics[3]).relu()
         outputs = network.compute_stem(
-            Arithmetic(), F.pixel_unshuffle(convert_codes(images, "image", torch.float32), 4)
+            Arithmetic(), F.pixel_unshuffle(convert_codes(images, network.input_ranges["image"], torch.float32), 4)
         )
         optimizer.param_groups[0]["lr"] = 0.02 * (1 - step / _STEM_STEP_COUNT)
         optimizer.zero_grad()

@@ -22,8 +22,20 @@ from dpsplit.scenes.street.camera import IMAGE_HEIGHT, IMAGE_SIZE, IMAGE_WIDTH, 
 _MAX_OBJECT_COUNT = 254
 _MIN_LABEL_SIZE_PIXELS, _MIN_FRACTION_IN_VIEW, _MIN_UNCOVERED_FRACTION = 9, 0.3, 0.3
 _MIN_CUTOUT_HEIGHT_PIXELS, _MAX_CUTOUT_SIZE_PIXELS = 36, 256
-_CLASS_MIXES = ((1, 0, 0), (0.7, 0.2, 0.1), (0.35, 0.3, 0.35), (0.05, 0.05, 0.9), (0, 0, 1))
+_CLASS_MIXES = (
+    (1, 0, 0),
+    (0.7, 0.2, 0.1),
+    (0.35, 0.3, 0.35),
+    (0.4, 0.5, 0.1),
+    (0.5, 0.5, 0),
+    (0.05, 0.05, 0.9),
+    (0, 0, 1),
+)
 _EFFECT_COUNT = 96
+_MIN_PORTRAIT_WIDTH_PIXELS = 64
+_PORTRAIT_PROBABILITY = 0.12  # of a collage with near people
+_OTHER_RIDER_PROBABILITY = 0.4  # of a pasted cyclist with the upper body of a pedestrian
+_CYCLIST_PHOTOGRAPH_WEIGHT = 4  # how much more often a photograph with a cyclist is drawn
 
 
 class Photograph(NamedTuple):
@@ -55,6 +67,22 @@ def cut_out_objects(photographs: Sequence[Photograph]) -> list[list[Pixels]]:
                 )
                 cutouts[int(class_index)].append(np.asarray(image))
     return cutouts
+
+
+def cut_out_portraits(photographs: Sequence[Photograph]) -> list[Pixels]:
+    """Return the RGBA images of the large people whose upper body is whole."""
+    portraits = []
+    for pixels, labels, _, instances in photographs:
+        for index in np.flatnonzero(labels[:, 0] == PEDESTRIAN):
+            mask = (instances == index + 1).astype(np.uint8)
+            left, top, width, height = cv2.boundingRect(mask)
+            is_inside = min(left, top, mask.shape[1] - left - width) > 2
+            is_large = width >= _MIN_PORTRAIT_WIDTH_PIXELS and height > 0.7 * width
+            is_upright = top + height > 0.97 * len(mask) or height > 2 * width
+            if is_inside and is_large and is_upright and mask.sum() > 0.48 * width * height:
+                area = np.s_[top : top + height, left : left + width]
+                portraits.append(np.dstack([pixels[area], 255 * mask[area]]))
+    return portraits
 
 
 @functools.cache
@@ -140,7 +168,7 @@ class _Collage:
         if generator.random() < 0.25 and self._moving_probability > 0.5:  # From above, people are short and tilted.
             middle_height, squash = sample_log_uniform(generator, 13, 50), generator.uniform(0.35, 0.7)
             slope, tilt_degrees = 0.3 * slope, 50.0
-            weights = weights * (1, 0.1, 0.1) + (weights > 0) * (0.5, 0, 0)
+            weights = weights * (1, 0.5, 0.1) + (weights > 0) * (0.4, 0, 0)
         shadow = (generator.uniform((0, -1.2, -0.4), (0.6, 1.2, 0.4)) * (generator.random() < 0.5)).tolist()
         positions = generator.uniform((-10, 20), (IMAGE_WIDTH + 10, IMAGE_HEIGHT + 0.4 * middle_height), (count, 2))
         for index in np.flatnonzero(generator.random(count) < generator.uniform(0, 0.6)):
@@ -148,9 +176,21 @@ class _Collage:
         for x, bottom in positions[positions[:, 1].argsort()]:
             class_index = int(generator.choice(len(cutouts), p=weights / weights.sum()))
             image = cutouts[class_index][int(generator.integers(len(cutouts[class_index])))]
+            if class_index == CYCLIST and cutouts[PEDESTRIAN] and generator.random() < _OTHER_RIDER_PROBABILITY:
+                image = _replace_rider(image, cutouts[PEDESTRIAN][int(generator.integers(len(cutouts[PEDESTRIAN])))])
             height = max(9, middle_height * (1 + slope * (bottom / IMAGE_HEIGHT - 0.55)) * generator.lognormal(0, 0.1))
             cutout = _transform_cutout(generator, image, min(height, 2.5 * len(image)), squash, tilt_degrees)
             self._paste_object(cutout, class_index, round(x - cutout.shape[1] / 2), round(bottom) - len(cutout), shadow)
+
+    def paste_portraits(self, portraits: Sequence[Pixels]) -> None:
+        """Paste one to three near people at the lower border. Some show only their head and shoulders."""
+        generator = self._generator
+        for height in np.sort(generator.uniform(110, 370, generator.choice([1, 1, 2, 3]))):
+            image = portraits[int(generator.integers(len(portraits)))]
+            image = image[: round(image.shape[1] * generator.uniform(0.75, 2.2))]
+            cutout = _transform_cutout(generator, image, height, 1, 3.0)
+            left = int(generator.integers(IMAGE_WIDTH)) - cutout.shape[1] // 2
+            self._paste_object(cutout, PEDESTRIAN, left, IMAGE_HEIGHT - round(0.95 * len(cutout)), (0, 0, 0))
 
     def _paste_object(self, image: MatLike, class_index: int, left: int, top: int, shadow: Sequence[float]) -> None:
         colors, alpha, (height, width) = image[..., :3], image[..., 3] / np.float32(255), image.shape[:2]
@@ -230,6 +270,21 @@ def _blend_image(layer: Pixels, colors: MatLike, alpha: MatLike, left: int, top:
         layer[target] = cv2.blendLinear(colors[source], layer[target], weights, 1 - weights)
 
 
+def _replace_rider(cyclist: Pixels, pedestrian: Pixels) -> Pixels:
+    """Return `cyclist` with the head and chest of `pedestrian`, so that few cyclists teach more than their clothes."""
+    row_count = round(0.35 * len(cyclist))
+    chest = pedestrian[: round(0.4 * len(pedestrian))]
+    width = int(np.clip(chest.shape[1] * row_count / len(chest), 1, cyclist.shape[1]))
+    columns = np.flatnonzero(cyclist[row_count, :, 3] > 127)
+    if not len(columns) or len(columns) > 1.5 * width:  # The rider is not upright.
+        return cyclist
+    left = int(np.clip(columns.mean() - width / 2, 0, cyclist.shape[1] - width))
+    image = cyclist.copy()
+    image[:row_count, :, 3] = 0
+    image[:row_count, left : left + width] = cv2.resize(chest, (width, row_count), interpolation=cv2.INTER_AREA)
+    return image
+
+
 def _transform_cutout(
     generator: np.random.Generator, image: Pixels, height: float, squash: float, tilt_degrees: float
 ) -> MatLike:
@@ -238,7 +293,8 @@ def _transform_cutout(
     resized = cv2.resize(image, (max(3, round(width)), round(height)), interpolation=cv2.INTER_AREA)
     resized = cv2.flip(resized, 1) if generator.random() < 0.5 else resized
     gains = generator.lognormal(-0.05, 0.22) * generator.lognormal(0, 0.06, 3)
-    resized = cv2.transform(resized, np.diag([*gains, 1]))
+    channel_order = generator.permutation(3) if generator.random() < 0.25 else range(3)
+    resized = cv2.transform(resized, np.diag([*gains, 1])[:, [*channel_order, 3]])
     if generator.random() < 0.35:
         margin = 1 + max(resized.shape) // 3
         padded = cv2.copyMakeBorder(resized, margin, margin, margin, margin, cv2.BORDER_REPLICATE)
@@ -275,10 +331,17 @@ def _move_camera(generator: np.random.Generator, image: MatLike, deviation: floa
 
 
 class CollageSampler:
-    """`cutouts` are those of `cut_out_objects`, or none."""
+    """`cutouts` and `portraits` are those of `cut_out_objects` and `cut_out_portraits`, or none."""
 
-    def __init__(self, photographs: Sequence[Photograph], cutouts: Sequence[Sequence[Pixels]] = ()) -> None:
-        self._photographs, self._cutouts = photographs, cutouts if any(map(len, cutouts)) else ()
+    def __init__(
+        self,
+        photographs: Sequence[Photograph],
+        cutouts: Sequence[Sequence[Pixels]] = (),
+        portraits: Sequence[Pixels] = (),
+    ) -> None:
+        self._photographs = photographs
+        self._cutouts = cutouts if any(map(len, cutouts)) else ()
+        self._portraits = portraits
 
     def _draw_tiles(self, generator: np.random.Generator, side_count: int, *, avoids_objects: bool) -> _Collage:
         collage = _Collage(generator)
@@ -311,6 +374,8 @@ class CollageSampler:
         collage.paste_distractors(other_image)
         if is_staged or (self._cutouts and generator.random() < 0.3):
             collage.paste_objects(self._cutouts, round(sample_log_uniform(generator, 1.5, 36 if is_staged else 6)))
+        if self._portraits and generator.random() < _PORTRAIT_PROBABILITY:
+            collage.paste_portraits(self._portraits)
         if generator.random() < 0.15:
             collage.draw_caption()
         frame = collage.build_frame()
@@ -333,3 +398,10 @@ class CollageSampler:
             images = [effects.degrade_image(generator, *entry) for entry in zip(images, times_s, strict=True)]
         background, previous, pixels = (np.asarray(image, np.uint8) for image in images)
         return TrainingClip([background], [(previous, frame._replace(pixels=pixels))], collage.instances)
+
+
+def build_collage_sampler(photographs: Sequence[Photograph]) -> CollageSampler:
+    """Return the sampler of photographs with the packaged classes and their objects' masks."""
+    with_cyclists = [photograph for photograph in photographs if CYCLIST in photograph.labels[:, 0]]
+    weighted_photographs = [*photographs, *with_cyclists * (_CYCLIST_PHOTOGRAPH_WEIGHT - 1)]
+    return CollageSampler(weighted_photographs, cut_out_objects(photographs), cut_out_portraits(photographs))

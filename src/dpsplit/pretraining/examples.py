@@ -22,6 +22,8 @@ _WARP_COUNT = 24
 _HISTORY_INTERVAL_S = 5.0
 _MIN_FRACTION_IN_VIEW = 0.35
 _SUBPIXEL_BITS = 3
+_MIN_NEAR_HEIGHT = 40  # of a person whose head is measured in the mask, in box coordinates
+_HEAD_ASPECT = 1.3  # height / width
 
 
 @functools.cache
@@ -36,6 +38,14 @@ def _sample_bounds(generator: np.random.Generator) -> tuple[int, int, int, int]:
         generator.choice(4, p=(0.6, 0.3, 0.06, 0.04))
     ]
     return margin_x, margin_y, FRAME_WIDTH - margin_x, FRAME_HEIGHT - margin_y
+
+
+def _measure_head_height(instances: Pixels, number: int, top: float, estimate: float) -> float:
+    """Return the height that follows from the width of object `number` at the level of its eyes."""
+    for _ in range(2):
+        row = min(round((top + 0.4 * estimate) * INPUT_SCALE), len(instances) - 1)
+        estimate = min(_HEAD_ASPECT * np.count_nonzero(instances[row] == number) / INPUT_SCALE, 1.4 * estimate)
+    return estimate
 
 
 def mark_identities(
@@ -61,6 +71,8 @@ def mark_identities(
             is_cyclist = name == CLASS_NAMES[CYCLIST]
             # A wide box has only the upper part of a person.
             size = max(height / 6.3, min(0.36 * width, 0.3 * height) * (not is_cyclist))
+            if instances is not None and not is_cyclist and height > _MIN_NEAR_HEIGHT:
+                size = np.clip(_measure_head_height(instances, number, top, size), size, 0.6 * height)
             size *= generator.uniform(0.9, 1.2)
             half_width = (1.1 if is_cyclist and instances is None else 0.45) * size
             if instances is not None:

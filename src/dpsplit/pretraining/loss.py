@@ -45,6 +45,19 @@ def compute_detection_losses(predictions: Tensor, targets: Tensor, negative_weig
     return score_losses.sum((1, 2)) + (box_errors * (classes >= 0)).sum((1, 2))
 
 
+def compute_distillation_losses(predictions: Tensor, teacher_predictions: Tensor) -> Tensor:
+    """Return for each frame the divergence from the teacher's scores, plus the error of the boxes that it scores."""
+    logits = predictions[:, BOX_VALUE_COUNT:]
+    teacher_logits = teacher_predictions[:, BOX_VALUE_COUNT:]
+    scores = teacher_logits.sigmoid()
+    divergences = F.softplus(logits) - F.softplus(teacher_logits) - scores * (logits - teacher_logits)
+    shifts, log_sizes, _ = _decode_boxes(predictions)
+    teacher_shifts, teacher_log_sizes, sizes = _decode_boxes(teacher_predictions)
+    box_errors = 1.5 * (shifts - teacher_shifts).abs() / (sizes + 2) + 0.75 * (log_sizes - teacher_log_sizes).abs()
+    box_weights = (2 * scores.amax(1, keepdim=True) - 0.1).clamp(0, 1)
+    return divergences.sum((1, 2)) + (box_errors * box_weights).sum((1, 2))
+
+
 def compute_identity_losses(predictions: Tensor, other_predictions: Tensor) -> Tensor:
     """Return for each pair of frames how far its candidates differ: boxes relative to their size, and scores."""
     (shifts, log_sizes, sizes), (other_shifts, other_log_sizes, _) = map(

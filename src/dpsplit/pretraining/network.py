@@ -1,25 +1,29 @@
-"""The device's network in PyTorch. journal/detector-network.md explains its size."""
+"""The device's networks in PyTorch. journal/detector-network.md and small-network.md explain their sizes."""
 
 import copy
 import math
 from collections.abc import Mapping
-from typing import NamedTuple
+from typing import ClassVar, NamedTuple, Self
 
 import torch
 from torch import Tensor, nn
 
 from dpsplit.detector.background import FEATURE_COUNT
 from dpsplit.detector.geometry import BOX_VALUE_COUNT
+from dpsplit.detector.spec import NetworkName
 from dpsplit.pretraining.arithmetic import RESIDUAL_RANGE, Arithmetic, Map, Range, build_signed_range
 from dpsplit.pretraining.depthwise import convolve_depthwise
 from dpsplit.pretraining.loss import compute_detection_losses
 
-TRAINABLE_LAYERS = tuple(f"{level}.{name}" for level in ("fine", "middle", "coarse") for name in ("fusion", "output"))
-TRAINABLE_LAYERS += ("fine.lateral", "middle.lateral", "motion_input")
-# The values of the codes 0 to 255 of the network's inputs.
-INPUT_RANGES = {"image": build_signed_range(2), "motion": Range(-1, 2)}
-_INITIAL_LOGIT, _UNUSED_LOGIT = -4.5, -20.0
-_HIDDEN_WIDTH = 64
+_PYRAMID_LAYERS = (
+    *(f"{level}.{name}" for level in ("fine", "middle", "coarse") for name in ("fusion", "output")),
+    "fine.lateral",
+    "middle.lateral",
+)
+_IMAGE_RANGE = build_signed_range(2)
+_MOTION_RANGE = Range(-1, 2)
+_INITIAL_LOGIT = -4.5
+_UNUSED_LOGIT = -20.0
 # ONNX Runtime's fastest convolution kernel needs a multiple of this many output channels.
 _CHANNEL_BLOCK_SIZE = 16
 
@@ -34,8 +38,12 @@ class BlockShape(NamedTuple):
     stride: int = 1
 
 
-MIDDLE_BLOCKS = (BlockShape(5, 192, 5, 96, 2), *[BlockShape(0, 192, 3, 96)] * 2, BlockShape(3, 384, 0, 96))
-COARSE_BLOCKS = (BlockShape(3, 576, 3, 128, 2), BlockShape(5, 512, 5, 128))
+class LevelShape(NamedTuple):
+    """A grid of the feature pyramid. A `hidden_width` of 0 omits the layer before the predictions."""
+
+    width: int
+    fusion_kernel_size: int = 3
+    hidden_width: int = 0
 
 
 def count_class_slots(class_count: int) -> int:
@@ -43,9 +51,9 @@ def count_class_slots(class_count: int) -> int:
     return class_count + -(BOX_VALUE_COUNT + class_count) % _CHANNEL_BLOCK_SIZE
 
 
-def convert_codes(codes: Tensor, name: str, dtype: torch.dtype) -> Tensor:
-    """Map the codes of the input `name` to the values that the int8 graph reads."""
-    low, high = INPUT_RANGES[name]
+def convert_codes(codes: Tensor, value_range: Range, dtype: torch.dtype) -> Tensor:
+    """Map the codes 0 to 255 of an input to the values that the int8 graph reads."""
+    low, high = value_range
     return codes.to(dtype) * ((high - low) / 255) + low
 
 
@@ -53,7 +61,7 @@ class Convolution(nn.Conv2d):
     """A convolution whose batch normalisation exists only in a training that starts without a model."""
 
     def __init__(self, input_count: int, output_count: int, size: int = 1, *, stride: int = 1, groups: int = 1) -> None:
-        super().__init__(input_count, output_count, size, stride, size // 2, groups=groups)
+        super().__init__(input_count, output_count, size, stride, (size - 1) // 2, groups=groups)
         self.normalization: nn.BatchNorm2d | None = None
 
     def fold_weights(self) -> tuple[Tensor, Tensor]:
@@ -70,7 +78,7 @@ class Convolution(nn.Conv2d):
         return self._convolve(maps, *self.fold_weights())
 
     def _convolve(self, maps: Tensor, weight: Tensor, bias: Tensor | None) -> Tensor:
-        if self.groups > 1 and self.training:
+        if self.groups > 1 and self.training and maps.is_cpu:
             return convolve_depthwise(maps, weight, bias, self.stride[0])
         return self._conv_forward(maps, weight, bias)
 
@@ -96,14 +104,14 @@ class _Block(nn.Module):
 class _Level(nn.Module):
     """One grid of the feature pyramid, with its predictions."""
 
-    def __init__(self, input_width: int, width: int, coarser_width: int, class_slot_count: int) -> None:
+    def __init__(self, input_width: int, shape: LevelShape, coarser_width: int, class_slot_count: int) -> None:
         super().__init__()
-        self.lateral = Convolution(input_width, width)
-        self.upsampling = Convolution(coarser_width, 4 * width) if coarser_width else None
-        self.fusion = Convolution(width, width, 3)
-        self.hidden = Convolution(width, _HIDDEN_WIDTH)
-        self.output = nn.Conv2d(_HIDDEN_WIDTH, BOX_VALUE_COUNT + class_slot_count, 1)
-        nn.init.normal_(self.output.weight, std=0.1 / math.sqrt(_HIDDEN_WIDTH))
+        self.lateral = Convolution(input_width, shape.width)
+        self.upsampling = Convolution(coarser_width, 4 * shape.width) if coarser_width else None
+        self.fusion = Convolution(shape.width, shape.width, shape.fusion_kernel_size)
+        self.hidden = Convolution(shape.width, shape.hidden_width) if shape.hidden_width else None
+        self.output = nn.Conv2d(shape.hidden_width or shape.width, BOX_VALUE_COUNT + class_slot_count, 1)
+        nn.init.normal_(self.output.weight, std=0.1 / math.sqrt(self.output.in_channels))
         self.output.bias = nn.Parameter(torch.tensor([0.0] * BOX_VALUE_COUNT + [_INITIAL_LOGIT] * class_slot_count))
 
     def forward(self, arithmetic: Arithmetic, inputs: Map, coarser: Map | None) -> tuple[Map, Map]:
@@ -114,44 +122,44 @@ class _Level(nn.Module):
             upsampled = arithmetic.upsample(arithmetic.convolve(self.upsampling, coarser, RESIDUAL_RANGE))
             maps = arithmetic.add(arithmetic.convolve(self.lateral, inputs, RESIDUAL_RANGE), upsampled)
         maps = arithmetic.convolve(self.fusion, maps)
-        return maps, arithmetic.compute_logits(self.output, arithmetic.convolve(self.hidden, maps))
+        hidden = arithmetic.convolve(self.hidden, maps) if self.hidden else maps
+        return maps, arithmetic.compute_logits(self.output, hidden)
 
 
-def _build_stage(input_width: int, shapes: tuple[BlockShape, ...]) -> nn.ModuleList:
+def _build_stage(input_width: int, *shapes: BlockShape) -> nn.ModuleList:
     widths = [input_width, *(shape.output_width for shape in shapes)]
     return nn.ModuleList(map(_Block, widths, shapes))
 
 
+def _apply_blocks(arithmetic: Arithmetic, blocks: nn.ModuleList, maps: Map) -> Map:
+    for block in blocks:
+        maps = block(arithmetic, maps)
+    return maps
+
+
 class DetectorNetwork(nn.Module):
-    """A shortened MobileNetV4 and a feature pyramid. Both inputs are stacked in blocks of 4 x 4 pixels.
+    """Three stages and a feature pyramid. The image and the motion planes are stacked in blocks of 4 x 4 pixels."""
 
-    The image has 512 x 384 pixels. The motion planes have half that size, and join at the stride of the finest grid.
-    """
+    name: ClassVar[NetworkName]
+    input_ranges: ClassVar[Mapping[str, Range]]
+    trainable_layers: ClassVar[tuple[str, ...]]  # those that rounds train
+    fine: _Level
+    middle: _Level
+    coarse: _Level
 
-    def __init__(self, class_slot_count: int = count_class_slots(1)) -> None:
+    def __init__(self, class_slot_count: int) -> None:
         super().__init__()
         self.class_slot_count = class_slot_count
-        self.stem_input, self.stem_output = Convolution(16 * 3, 32), Convolution(32, 32)
-        self.downsampling, self.appearance = Convolution(32, 96, 3, stride=2), Convolution(96, 64)
-        self.motion_input, self.motion_output = Convolution(16 * FEATURE_COUNT, 48), Convolution(48, 64)
-        self.middle_blocks, self.coarse_blocks = _build_stage(64, MIDDLE_BLOCKS), _build_stage(96, COARSE_BLOCKS)
-        self.coarse = _Level(128, 96, 0, class_slot_count)
-        self.middle = _Level(96, 64, 96, class_slot_count)
-        self.fine = _Level(64, 32, 64, class_slot_count)
 
-    def compute_stem(self, arithmetic: Arithmetic, image: Map) -> Map:
-        return arithmetic.convolve(self.stem_output, arithmetic.convolve(self.stem_input, image))
+    def compute_stages(self, arithmetic: Arithmetic, image: Map, motion: Map) -> list[Map]:
+        """Return the features at the strides of the three grids, from fine to coarse."""
+        raise NotImplementedError
 
     def forward(self, arithmetic: Arithmetic, image: Map, motion: Map) -> Map:
         """Return (frames, 4 + class slots, positions), with the positions of `detector.geometry`."""
-        maps = arithmetic.convolve(self.downsampling, self.compute_stem(arithmetic, image))
-        motion = arithmetic.convolve(self.motion_output, arithmetic.convolve(self.motion_input, motion), RESIDUAL_RANGE)
-        stages = [arithmetic.add(arithmetic.convolve(self.appearance, maps), motion, RESIDUAL_RANGE)]
-        for blocks in (self.middle_blocks, self.coarse_blocks):
-            maps = stages[-1]
-            for block in blocks:
-                maps = block(arithmetic, maps)
-            stages.append(maps)
+        return self.compute_predictions(arithmetic, self.compute_stages(arithmetic, image, motion))
+
+    def compute_predictions(self, arithmetic: Arithmetic, stages: list[Map]) -> Map:
         maps, coarse_predictions = self.coarse(arithmetic, stages[2], None)
         maps, middle_predictions = self.middle(arithmetic, stages[1], maps)
         _, fine_predictions = self.fine(arithmetic, stages[0], maps)
@@ -159,7 +167,10 @@ class DetectorNetwork(nn.Module):
 
     def compute_loss(self, arrays: Mapping[str, Tensor]) -> Tensor:
         """Return the loss of one example of `detector.gradients`."""
-        inputs = (convert_codes(arrays[name], name, torch.float32).permute(0, 3, 1, 2) for name in INPUT_RANGES)
+        inputs = (
+            convert_codes(arrays[name], value_range, torch.float32).permute(0, 3, 1, 2)
+            for name, value_range in self.input_ranges.items()
+        )
         predictions = self(Arithmetic(), *inputs)
         return compute_detection_losses(predictions, arrays["targets"], arrays["negative_weights"][:, None]).sum()
 
@@ -178,10 +189,76 @@ class DetectorNetwork(nn.Module):
             layer.normalization = nn.BatchNorm2d(layer.out_channels, momentum=0.02)
             layer.get_parameter("bias").requires_grad_(False)
 
-    def fold_normalization(self) -> "DetectorNetwork":
+    def fold_normalization(self) -> Self:
         """Return a copy without batch normalisation, which computes what this network does in evaluation mode."""
         network = copy.deepcopy(self)
         for layer in network.list_convolutions():
             layer.weight, layer.bias = (nn.Parameter(value.detach()) for value in layer.fold_weights())
             layer.normalization = None
         return network
+
+
+class LargeNetwork(DetectorNetwork):
+    """A shortened MobileNetV4 of 524 MMAC.
+
+    The image has 512 x 384 pixels. The motion planes have half that size, and join at the stride of the finest grid.
+    """
+
+    name = "large"
+    input_ranges: ClassVar = {"image": _IMAGE_RANGE, "motion": _MOTION_RANGE}
+    trainable_layers = (*_PYRAMID_LAYERS, "motion_input")
+
+    def __init__(self, class_slot_count: int = count_class_slots(1)) -> None:
+        super().__init__(class_slot_count)
+        self.stem_input = Convolution(16 * 3, 32)
+        self.stem_output = Convolution(32, 32)
+        self.downsampling = Convolution(32, 96, 3, stride=2)
+        self.appearance = Convolution(96, 64)
+        self.motion_input = Convolution(16 * FEATURE_COUNT, 48)
+        self.motion_output = Convolution(48, 64)
+        self.middle_blocks = _build_stage(
+            64, BlockShape(5, 192, 5, 96, 2), *[BlockShape(0, 192, 3, 96)] * 2, BlockShape(3, 384, 0, 96)
+        )
+        self.coarse_blocks = _build_stage(96, BlockShape(3, 576, 3, 128, 2), BlockShape(5, 512, 5, 128))
+        self.coarse = _Level(128, LevelShape(96, hidden_width=64), 0, class_slot_count)
+        self.middle = _Level(96, LevelShape(64, hidden_width=64), 96, class_slot_count)
+        self.fine = _Level(64, LevelShape(32, hidden_width=64), 64, class_slot_count)
+
+    def compute_stem(self, arithmetic: Arithmetic, image: Map) -> Map:
+        return arithmetic.convolve(self.stem_output, arithmetic.convolve(self.stem_input, image))
+
+    def compute_stages(self, arithmetic: Arithmetic, image: Map, motion: Map) -> list[Map]:
+        maps = arithmetic.convolve(self.downsampling, self.compute_stem(arithmetic, image))
+        motion = arithmetic.convolve(self.motion_output, arithmetic.convolve(self.motion_input, motion), RESIDUAL_RANGE)
+        fine = arithmetic.add(arithmetic.convolve(self.appearance, maps), motion, RESIDUAL_RANGE)
+        middle = _apply_blocks(arithmetic, self.middle_blocks, fine)
+        return [fine, middle, _apply_blocks(arithmetic, self.coarse_blocks, middle)]
+
+
+class SmallNetwork(DetectorNetwork):
+    """A network of 88 MMAC for weak boards. The image and the motion planes both have 256 x 192 pixels."""
+
+    name = "small"
+    input_ranges: ClassVar = {"image": _MOTION_RANGE, "motion": _MOTION_RANGE}
+    trainable_layers = _PYRAMID_LAYERS
+
+    def __init__(self, class_slot_count: int = count_class_slots(1)) -> None:
+        super().__init__(class_slot_count)
+        self.stem = Convolution(16 * (3 + FEATURE_COUNT), 32)
+        self.middle_input = Convolution(32, 48, 2, stride=2)
+        self.middle_blocks = _build_stage(48, *[BlockShape(3, 96, 0, 48), BlockShape(0, 96, 3, 48)])
+        self.coarse_input = Convolution(48, 96, 2, stride=2)
+        self.coarse_blocks = _build_stage(96, *[BlockShape(0, 192, 3, 96), BlockShape(5, 192, 0, 96)] * 2)
+        self.coarse = _Level(96, LevelShape(64, fusion_kernel_size=1), 0, class_slot_count)
+        self.middle = _Level(48, LevelShape(32), 64, class_slot_count)
+        self.fine = _Level(32, LevelShape(16), 32, class_slot_count)
+
+    def compute_stages(self, arithmetic: Arithmetic, image: Map, motion: Map) -> list[Map]:
+        fine = arithmetic.convolve(self.stem, arithmetic.join_channels(image, motion))
+        middle = arithmetic.convolve(self.middle_input, fine, RESIDUAL_RANGE)
+        middle = _apply_blocks(arithmetic, self.middle_blocks, middle)
+        coarse = arithmetic.convolve(self.coarse_input, middle, RESIDUAL_RANGE)
+        return [fine, middle, _apply_blocks(arithmetic, self.coarse_blocks, coarse)]
+
+
+NETWORK_TYPES: Mapping[NetworkName, type[DetectorNetwork]] = {"large": LargeNetwork, "small": SmallNetwork}

@@ -1,6 +1,7 @@
 """The training loss of a batch: random colours and mirroring, and pairs that differ only in faces and plates."""
 
 import functools
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -10,9 +11,10 @@ from torch import Tensor
 
 from dpsplit.detector.frames import INPUT_SCALE, PADDING_VALUE
 from dpsplit.detector.geometry import CENTERS, LEVEL_SHAPES
+from dpsplit.detector.spec import NetworkName
 from dpsplit.pretraining.arithmetic import Arithmetic
-from dpsplit.pretraining.loss import compute_detection_losses, compute_identity_losses
-from dpsplit.pretraining.network import INPUT_RANGES, DetectorNetwork, convert_codes
+from dpsplit.pretraining.loss import compute_detection_losses, compute_distillation_losses, compute_identity_losses
+from dpsplit.pretraining.network import DetectorNetwork, convert_codes
 from dpsplit.pretraining.replay_buffer import Batch
 
 _SIGNED_PLANE_ZERO = 128
@@ -21,6 +23,15 @@ _SIGNED_PLANE_ZERO = 128
 class Losses(NamedTuple):
     detection: Tensor
     identity: Tensor
+
+
+class Frames(NamedTuple):
+    """Stacked codes and their targets. The last `pair_count` frames repeat the first, with other faces and plates."""
+
+    images: dict[NetworkName, Tensor]
+    motion: Tensor
+    targets: Tensor
+    pair_count: int
 
 
 @functools.cache
@@ -74,15 +85,15 @@ def _draw_texture(like: Tensor, plane_count: int) -> Tensor:
 def repaint_identities(image: Tensor, motion: Tensor, identities: Tensor) -> tuple[Tensor, Tensor]:
     """Return the inputs with other pixels inside the mask `identities`: a random texture, or the pixels beside it."""
     texture, is_erased = _draw_texture(motion, 5), _draw_events(image, 0.2)
-    colors = F.interpolate(110 + 60 * texture[:, :1] + 18 * texture[:, 1:4], scale_factor=INPUT_SCALE).clamp(0, 255)
-    colors = torch.lerp(colors, image.roll(20, 3), is_erased)
+    colors = F.interpolate(110 + 60 * texture[:, :1] + 18 * texture[:, 1:4], image.shape[2:]).clamp(0, 255)
+    colors = torch.lerp(colors, image.roll(10 * image.shape[3] // motion.shape[3], 3), is_erased)
     # A still head differs from the background by nothing, whatever its colour. A moving one differs by any amount.
     is_moving = F.avg_pool2d(motion[:, :1], 5, 1, 2) > 30
     magnitudes = (motion[:, :3] * (1 + 0.4 * texture[:, 1:4]) + 70 * texture[:, 4:] * is_moving).clamp(0, 255)
     signed = torch.where(is_moving, _SIGNED_PLANE_ZERO + 30 * texture[:, :1], motion[:, 3:]).clamp(0, 255)
     changes = torch.lerp(torch.cat([magnitudes, signed], 1), motion.roll(10, 3), is_erased)
     opacity = identities[:, None].to(image.dtype) * (0.9 + 0.3 * _draw_normals(image)).clamp(0.3, 1)
-    image_opacity = F.interpolate(opacity, scale_factor=INPUT_SCALE)
+    image_opacity = F.interpolate(opacity, image.shape[2:])
     return torch.lerp(image, colors, image_opacity), torch.lerp(motion, changes, opacity)
 
 
@@ -92,19 +103,56 @@ def stack_planes(planes: Tensor) -> Tensor:
     return words.permute(0, 2, 4, 1, 3, 5).flatten(3).view(planes.dtype).permute(0, 3, 1, 2)
 
 
-def compute_losses(network: DetectorNetwork, batch: Batch, dtype: torch.dtype) -> Losses:
-    """Return the mean losses of a frame. The first half of `batch` also runs with other faces and plates."""
-    mirror_examples(batch, slice(int(torch.randint(2, ())), None, 2))
-    image, motion, targets = _change_colors(batch["image"].to(dtype)), batch["motion"].to(dtype), batch["targets"]
+def augment_batch(batch: Batch, dtype: torch.dtype) -> Frames:
+    """Return the frames of `batch`, followed by those of its first half with other faces and plates."""
+    mirror_examples(batch, slice(None, None, 2))
+    image = _change_colors(batch["image"].to(dtype))
+    motion = batch["motion"].to(dtype)
     pair_count = len(image) // 2
-    repainted = repaint_identities(image[:pair_count], motion[:pair_count], batch["identities"][:pair_count])
-    inputs = [
-        stack_planes(convert_codes(torch.cat(parts), name, dtype))
-        for name, *parts in zip(INPUT_RANGES, (image, motion), repainted, strict=True)
-    ]
-    with torch.autocast("cpu", enabled=dtype == torch.bfloat16):
-        predictions = network(Arithmetic(), *inputs).float()
-    return Losses(
-        compute_detection_losses(predictions, torch.cat([targets, targets[:pair_count]])).mean(),
-        compute_identity_losses(predictions[:pair_count], predictions[len(image) :]).mean(),
+    other_image, other_motion = repaint_identities(
+        image[:pair_count], motion[:pair_count], batch["identities"][:pair_count]
     )
+    is_averaged = _draw_events(image, 0.4)
+    image, motion, targets, is_averaged = (
+        torch.cat(parts)
+        for parts in (
+            (image, other_image),
+            (motion, other_motion),
+            (batch["targets"], batch["targets"][:pair_count]),
+            (is_averaged, is_averaged[:pair_count]),
+        )
+    )
+    # A camera samples the small network's image, and how much that aliases depends on the source's sharpness.
+    small_image = torch.lerp(image[..., ::INPUT_SCALE, ::INPUT_SCALE], F.avg_pool2d(image, INPUT_SCALE), is_averaged)
+    images: dict[NetworkName, Tensor] = {"large": stack_planes(image), "small": stack_planes(small_image)}
+    return Frames(images, stack_planes(motion), targets, pair_count)
+
+
+def convert_inputs(network: DetectorNetwork, frames: Frames) -> list[Tensor]:
+    """Return the image and the motion planes as `network` reads them."""
+    return [
+        convert_codes(codes, value_range, codes.dtype)
+        for codes, value_range in zip(
+            (frames.images[network.name], frames.motion), network.input_ranges.values(), strict=True
+        )
+    ]
+
+
+def compute_network_losses(predictions: Tensor, frames: Frames, teacher_predictions: Tensor | None = None) -> Losses:
+    """Return the mean losses of a frame. With `teacher_predictions`, they are half of the detection's target."""
+    detection_losses = compute_detection_losses(predictions, frames.targets)
+    if teacher_predictions is not None:
+        detection_losses = (detection_losses + compute_distillation_losses(predictions, teacher_predictions)) / 2
+    identity_losses = compute_identity_losses(predictions[: frames.pair_count], predictions[-frames.pair_count :])
+    return Losses(detection_losses.mean(), identity_losses.mean())
+
+
+def compute_losses(networks: Sequence[DetectorNetwork], batch: Batch, dtype: torch.dtype) -> list[Losses]:
+    """Return each network's losses. The first network is the teacher of the others."""
+    frames = augment_batch(batch, dtype)
+    with torch.autocast("cpu", enabled=dtype == torch.bfloat16):
+        predictions = [network(Arithmetic(), *convert_inputs(network, frames)).float() for network in networks]
+    return [
+        compute_network_losses(values, frames, predictions[0].detach() if index else None)
+        for index, values in enumerate(predictions)
+    ]

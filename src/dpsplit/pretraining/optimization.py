@@ -1,12 +1,13 @@
 """The optimisation loop, which each replica runs on its own core."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import torch
 from torch import Tensor, nn
 
+from dpsplit.detector.spec import NetworkName
 from dpsplit.pretraining.network import DetectorNetwork
 from dpsplit.pretraining.objective import compute_losses
 from dpsplit.pretraining.replay_buffer import Batch
@@ -31,8 +32,7 @@ class Schedule(NamedTuple):
 
 class Progress(NamedTuple):
     fraction: float
-    detection_loss: float
-    identity_loss: float
+    losses: dict[NetworkName, list[float]]  # the detection loss and the identity loss
 
 
 class _Optimizer:
@@ -62,7 +62,7 @@ def _view_matrix(weight: Tensor) -> Tensor:
 
 
 def minimize_losses(
-    network: DetectorNetwork,
+    networks: Sequence[DetectorNetwork],
     sample_batch: Callable[[], Batch],
     schedule: Schedule,
     *,
@@ -71,10 +71,14 @@ def minimize_losses(
     on_progress: Callable[[Progress], None],
     start_fraction: float = 0,
 ) -> None:
-    """Run the schedule from `start_fraction` on. Afterwards all replicas have equal weights."""
-    optimizer = _Optimizer(network.train())
-    normalizations = [module for module in network.modules() if isinstance(module, nn.BatchNorm2d)]
-    statistics = [buffer for buffer in network.buffers() if buffer.is_floating_point()]
+    """Run the schedule from `start_fraction` on. Afterwards all replicas have equal weights.
+
+    The first network is the teacher of the others.
+    """
+    modules = nn.ModuleList(networks).train()
+    optimizers = [_Optimizer(network) for network in networks]
+    normalizations = [module for module in modules.modules() if isinstance(module, nn.BatchNorm2d)]
+    statistics = [buffer for buffer in modules.buffers() if buffer.is_floating_point()]
     elapsed_s = torch.tensor(start_fraction * schedule.duration_s)
     start_s, step_count = time.monotonic() - float(elapsed_s), 0
     while (fraction := float(elapsed_s) / schedule.duration_s) < 1:
@@ -86,15 +90,16 @@ def minimize_losses(
         reports, end_s = [], min(float(elapsed_s) + _REPORT_INTERVAL_S, schedule.duration_s)
         while float(elapsed_s) < end_s:
             step_count += 1
-            network.zero_grad()
-            losses = compute_losses(network, sample_batch(), dtype)
-            (losses.detection + identity_weight * losses.identity).backward()
-            gradients = [parameter.grad for parameter in network.parameters() if parameter.grad is not None]
-            reports.append(torch.stack(losses).detach())
+            modules.zero_grad()
+            losses = compute_losses(networks, sample_batch(), dtype)
+            torch.stack([entry.detection + identity_weight * entry.identity for entry in losses]).sum().backward()
+            gradients = [parameter.grad for parameter in modules.parameters() if parameter.grad is not None]
+            reports.append(torch.stack([torch.stack(entry) for entry in losses]).detach())
             # Replicas must agree on the time, which decides the learning rate and the last step.
             replica.average_tensors([*gradients, reports[-1], elapsed_s.fill_(time.monotonic() - start_s)])
-            nn.utils.clip_grad_norm_(network.parameters(), _MAX_GRADIENT_NORM)
-            optimizer.apply_gradients(learning_rate * min(1, step_count / _WARM_UP_STEP_COUNT))
+            for network, optimizer in zip(networks, optimizers, strict=True):
+                nn.utils.clip_grad_norm_(network.parameters(), _MAX_GRADIENT_NORM)
+                optimizer.apply_gradients(learning_rate * min(1, step_count / _WARM_UP_STEP_COUNT))
         replica.average_tensors(statistics)
-        mean_losses = torch.stack(reports).mean(0)
-        on_progress(Progress(min(1, float(elapsed_s) / schedule.duration_s), *mean_losses.tolist()))
+        mean_losses = zip((network.name for network in networks), torch.stack(reports).mean(0).tolist(), strict=True)
+        on_progress(Progress(min(1, float(elapsed_s) / schedule.duration_s), dict(mean_losses)))

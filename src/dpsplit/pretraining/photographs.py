@@ -15,7 +15,7 @@ from dpsplit.common.parallel import ProgressCallback, map_in_processes
 from dpsplit.datasets.labelled_images import LabelledImage, list_images, read_image
 from dpsplit.detector.frames import Boxes, Pixels
 from dpsplit.pretraining import teacher
-from dpsplit.pretraining.collages import CollageSampler, Photograph, cut_out_objects
+from dpsplit.pretraining.collages import Photograph
 
 SEGMENTER_NAME = "facebook/sam2.1-hiera-tiny"
 _SEGMENTER_SIZE = 512  # half the size that the model was trained at, which is 5 times as fast
@@ -31,14 +31,13 @@ def read_photograph(entry: LabelledImage) -> Photograph:
     return Photograph(np.asarray(image), entry.labels * scales, entry.ignore_regions * scales, instances)
 
 
-def load_collages(directory: Path, on_progress: ProgressCallback) -> CollageSampler:
+def label_photographs(directory: Path, on_progress: ProgressCallback) -> list[Photograph]:
     """Label every image below `directory`, at about one a second on each core. Each then takes 1.2 MB of memory."""
     if not (paths := sorted(list_images(directory))):
         raise InvalidInputError(f"{directory}: expected a directory with image files")
     teacher.load_teacher()
     _load_segmenter()
-    photographs = list(map_in_processes(_label_photograph, paths, on_progress))
-    return CollageSampler(photographs, cut_out_objects(photographs))
+    return list(map_in_processes(_label_photograph, paths, on_progress))
 
 
 def _label_photograph(path: Path) -> Photograph:

@@ -74,6 +74,9 @@ class QuantizedArithmetic(Arithmetic):
     def add(self, first: QuantizedMap, second: QuantizedMap, output_range: Range = HIDDEN_RANGE) -> QuantizedMap:
         return _apply_operator("QLinearAdd", [first, second], output_range, first.codes.shape)
 
+    def join_channels(self, first: QuantizedMap, second: QuantizedMap) -> QuantizedMap:
+        return first._replace(codes=torch.cat([first.codes, second.codes], 3))
+
     def upsample(self, maps: QuantizedMap) -> QuantizedMap:
         frame_count, _, column_count, channel_count = maps.codes.shape
         order = torch.arange(2 * column_count).reshape(-1, 2).T.flatten()  # Gather is faster than Transpose

@@ -28,10 +28,10 @@ def _mix_sources(entries: Sequence[tuple[ClipSource, float]]) -> ClipSource:
 
 def build_packaged_source(collages: CollageSampler | None = None) -> ClipSource:
     """Return the mixture of the packaged weights, or its procedural part. The weights are shares of the examples."""
-    entries: list[tuple[ClipSource, float]] = [(sample_street_clip, 0.1 / PAIR_COUNT)]
-    entries.append((sample_synthetic_clip, 0.18 / PAIR_COUNT))
+    entries: list[tuple[ClipSource, float]] = [(sample_street_clip, 0.08 / PAIR_COUNT)]
+    entries.append((sample_synthetic_clip, 0.13 / PAIR_COUNT))
     if collages is not None:
-        entries += [(functools.partial(_sample_staged_clip, collages), 0.15 / PAIR_COUNT), (collages.sample_clip, 0.57)]
+        entries += [(functools.partial(_sample_staged_clip, collages), 0.11 / PAIR_COUNT), (collages.sample_clip, 0.68)]
     return _mix_sources(entries)
 
 

@@ -1,4 +1,4 @@
-"""Trains the network. Nothing here has a privacy guarantee for the training data."""
+"""Trains the networks. Nothing here has a privacy guarantee for the training data."""
 
 import copy
 import functools
@@ -6,7 +6,7 @@ import itertools
 import json
 import logging
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -15,6 +15,7 @@ import numpy as np
 import safetensors.torch
 import torch
 from msgspec.structs import replace
+from torch import Tensor
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import write_file_atomically
@@ -24,12 +25,18 @@ from dpsplit.detector.basis import attach_basis
 from dpsplit.detector.gradients import FrameLabels, FramePair, TrainingSample
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model, build_model, load_packaged_model, parse_header
-from dpsplit.detector.spec import ModelSpec, check_class_names, find_default_priority_class
+from dpsplit.detector.spec import (
+    NETWORK_PREFIXES,
+    ModelSpec,
+    NetworkName,
+    check_class_names,
+    find_default_priority_class,
+)
 from dpsplit.pretraining import backbone
 from dpsplit.pretraining.clips import ClipSource, TrainingClip
 from dpsplit.pretraining.examples import Example, generate_examples
 from dpsplit.pretraining.export import extract_weights, load_network
-from dpsplit.pretraining.network import DetectorNetwork, count_class_slots
+from dpsplit.pretraining.network import NETWORK_TYPES, DetectorNetwork, LargeNetwork, count_class_slots
 from dpsplit.pretraining.optimization import Progress, Schedule, minimize_losses
 from dpsplit.pretraining.replay_buffer import start_replay_buffer
 from dpsplit.pretraining.replicas import Replica, run_replicas
@@ -38,7 +45,7 @@ from dpsplit.privacy.cell_grid import MAX_LOG_ASPECT
 
 BASIS_SAMPLE_COUNT = 120
 _BATCH_SIZE, _BUFFER_CAPACITY = 4, 256  # examples per replica, of 1 MB each
-_STEM_IMAGE_COUNT, _STEM_BATCH_SIZE = 200, 8
+_STEM_IMAGE_COUNT = 200
 _FRACTION_NAME, _CLASS_NAMES_KEY = "elapsed_fraction", "class_names"
 
 _logger = logging.getLogger(__name__)
@@ -103,28 +110,36 @@ def train_network(
     torch.set_num_threads(1)  # Neither library's threads survive a fork.
     cv2.setNumThreads(1)
     torch.manual_seed(settings.seed)
-    if settings.initial_model is None:
-        network = DetectorNetwork(count_class_slots(len(settings.spec.class_names)))
-        network.add_normalization()
-    else:
-        network = load_network(settings.initial_model, settings.initial_class_names or settings.spec.class_names)
-    start_fraction = _load_checkpoint(network, settings.checkpoint_path, settings.spec.class_names) if resume else 0
-    if settings.initial_model is None and not resume:
-        examples = itertools.islice(settings.generate_examples(), _STEM_IMAGE_COUNT)
-        images = torch.tensor(np.array([example["image"] for example in examples]))
-        backbone.initialize_network(network, lambda: images[torch.randint(len(images), (_STEM_BATCH_SIZE,))])
-    network.share_memory()
-    train_replica = functools.partial(_train_replica, network, settings, start_fraction, on_progress)
+    networks = [_create_network(settings, name) for name in NETWORK_TYPES]
+    start_fraction = _load_checkpoint(networks, settings.checkpoint_path, settings.spec.class_names) if resume else 0
+    for network in networks:
+        if isinstance(network, LargeNetwork) and settings.initial_model is None and not resume:
+            examples = itertools.islice(settings.generate_examples(), _STEM_IMAGE_COUNT)
+            backbone.initialize_network(network, torch.tensor(np.array([example["image"] for example in examples])))
+        network.share_memory()
+    train_replica = functools.partial(_train_replica, networks, settings, start_fraction, on_progress)
     run_replicas(train_replica, settings.process_count)
-    return finish_model(network, settings.spec, settings.graphs, settings.source)
+    return finish_model(networks, settings.spec, settings.graphs, settings.source)
 
 
-def finish_model(network: DetectorNetwork, spec: ModelSpec, graphs: Graphs, source: ClipSource) -> Model:
-    """Return the model of `network`, with the basis in which rounds train, estimated on clips of `source`."""
-    network.disable_unused_classes(len(spec.class_names))
+def _create_network(settings: TrainingSettings, network_name: NetworkName) -> DetectorNetwork:
+    """A network that the initial model lacks starts from the packaged one."""
+    if (model := settings.initial_model) is None:
+        network = NETWORK_TYPES[network_name](count_class_slots(len(settings.spec.class_names)))
+        network.add_normalization()
+        return network
+    if network_name not in model.network_names:
+        model = load_packaged_model()
+    return load_network(model, network_name, settings.initial_class_names or settings.spec.class_names)
+
+
+def finish_model(networks: Sequence[DetectorNetwork], spec: ModelSpec, graphs: Graphs, source: ClipSource) -> Model:
+    """Return the model of `networks`, with the basis in which rounds train, estimated on clips of `source`."""
+    for network in networks:
+        network.disable_unused_classes(len(spec.class_names))
     generator = np.random.default_rng(0)
-    samples = (_select_sample(source(generator)) for _ in range(BASIS_SAMPLE_COUNT))
-    return attach_basis(graphs, build_model(extract_weights(network), spec, {}), samples)
+    samples = [_select_sample(source(generator)) for _ in range(BASIS_SAMPLE_COUNT)]
+    return attach_basis(graphs, build_model(extract_weights(networks), spec, {}), samples)
 
 
 def _select_sample(clip: TrainingClip) -> TrainingSample:
@@ -136,8 +151,22 @@ def _select_sample(clip: TrainingClip) -> TrainingSample:
     )
 
 
-def _load_checkpoint(network: DetectorNetwork, path: Path, class_names: tuple[str, ...]) -> float:
-    """Return the fraction of the schedule that had elapsed."""
+def _get_tensors(networks: Sequence[DetectorNetwork]) -> dict[str, Tensor]:
+    """Return the networks' own tensors, not copies."""
+    return {
+        name: tensor
+        for network in networks
+        for name, tensor in network.state_dict(prefix=NETWORK_PREFIXES[network.name]).items()
+    }
+
+
+def _set_tensors(networks: Sequence[DetectorNetwork], tensors: dict[str, Tensor]) -> None:
+    for network in networks:
+        network.load_state_dict({name: tensors[NETWORK_PREFIXES[network.name] + name] for name in network.state_dict()})
+
+
+def _load_checkpoint(networks: Sequence[DetectorNetwork], path: Path, class_names: tuple[str, ...]) -> float:
+    """Return the fraction of the schedule that had elapsed. A checkpoint of release 0.3 lacks the small network."""
     try:
         tensors = safetensors.torch.load_file(path)
         if (names := parse_header(path.read_bytes())[1].get(_CLASS_NAMES_KEY)) is None:
@@ -148,14 +177,17 @@ def _load_checkpoint(network: DetectorNetwork, path: Path, class_names: tuple[st
                 "restore their names and order, or train without --resume"
             )
         fraction = float(tensors.pop(_FRACTION_NAME))
-        network.load_state_dict(tensors)
+        tensors = _get_tensors(networks[1:]) | tensors
+        if unknown_names := tensors.keys() - _get_tensors(networks).keys():
+            raise KeyError(min(unknown_names))
+        _set_tensors(networks, tensors)
     except (OSError, KeyError, RuntimeError, safetensors.SafetensorError) as error:
         raise InvalidInputError(f"{path}: is no checkpoint of a training with these options: {error!r:.200}") from error
     return fraction
 
 
 def _train_replica(
-    shared_network: DetectorNetwork,
+    shared_networks: Sequence[DetectorNetwork],
     settings: TrainingSettings,
     start_fraction: float,
     on_progress: Callable[[Progress], None],
@@ -163,7 +195,7 @@ def _train_replica(
 ) -> None:
     def report_progress(progress: Progress) -> None:
         if replica.index % replica.host_replica_count == 0:
-            tensors = {name: tensor.contiguous() for name, tensor in network.state_dict().items()}
+            tensors = {name: tensor.contiguous() for name, tensor in _get_tensors(networks).items()}
             tensors[_FRACTION_NAME] = torch.tensor(progress.fraction)
             metadata = {_CLASS_NAMES_KEY: json.dumps(settings.spec.class_names)}
             write_file_atomically(settings.checkpoint_path, safetensors.torch.save(tensors, metadata))
@@ -172,12 +204,15 @@ def _train_replica(
 
     torch.manual_seed(int(np.random.default_rng([settings.seed, replica.index]).integers(2**62)))
     torch.set_flush_denormal(True)
-    network = copy.deepcopy(shared_network).to(memory_format=torch.channels_last)  # type: ignore[call-overload]
+    networks = [
+        copy.deepcopy(network).to(memory_format=torch.channels_last)  # type: ignore[call-overload]
+        for network in shared_networks
+    ]
     # A resumed training draws other examples than its first part did.
     examples = settings.generate_examples(replica.index, round(1e6 * start_fraction))
     with start_replay_buffer(examples, _BUFFER_CAPACITY) as sample_batch, replica.join_group():
         minimize_losses(
-            network,
+            networks,
             functools.partial(sample_batch, _BATCH_SIZE),
             settings.schedule,
             dtype=get_fast_dtype(),
@@ -186,4 +221,4 @@ def _train_replica(
             start_fraction=start_fraction,
         )
     if replica.index == 0:
-        shared_network.load_state_dict(network.state_dict())
+        _set_tensors(shared_networks, _get_tensors(networks))

@@ -1,0 +1,57 @@
+"""Replays real cameras through the production detector, mechanism and head, at the profile's cap, for one network.
+
+It needs benchmarks/ on PYTHONPATH. Each row has the device's and the tracks' mAP50, and the same for cyclists alone.
+"""
+
+import argparse
+from pathlib import Path
+
+import numpy as np
+import replay
+
+from dpsplit.common.parallel import map_in_processes
+from dpsplit.detector.boxes import compute_local_boxes
+from dpsplit.detector.model import load_model
+from dpsplit.evaluation.pipeline import release_observations, track_payloads
+from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
+from dpsplit.scenes.sprites import CYCLIST
+from dpsplit.tracking.head import compile_head
+
+CAMERA_SETS = {
+    "guiding": ["pets", "car_park", "overhead", "hall", "freeway", "motorway", "warehouse"],
+    "held_out": ["night_street", "square", "stroller", "platform", "crossing", "dark_yard", "driving"],
+}
+DRAW_COUNT = 3  # of the releases' noise
+
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("model", type=Path)
+parser.add_argument("--network", default="small")
+parser.add_argument("--cameras", choices=CAMERA_SETS, default="guiding")
+parser.add_argument("--data-directory", type=Path, default=Path("data"))
+arguments = parser.parse_args()
+model = load_model(arguments.model).select_network(arguments.network)
+
+
+def measure_camera(name):
+    recording = replay.record_footage(model, replay.load_real_footage(arguments.data_directory, name))
+    boxes = [
+        (index, *row)
+        for index in recording.scored_indexes
+        for row in compute_local_boxes(recording.observations[index].candidates)
+    ]
+    cost, tracks = get_profile(DEFAULT_PROFILE_NAME).cap, []
+    for _ in range(DRAW_COUNT):
+        payloads = release_observations(recording.observations, layout=model.spec.layout, cost=cost)
+        tracks.append(replay.list_track_rows(track_payloads(payloads, spec=model.spec, view=recording.view).tracked))
+    return [
+        np.mean([replay.compute_map([labelled], [rows]) for rows in draws])
+        for labelled in (recording, recording._replace(labels=recording.labels[recording.labels[:, 1] == CYCLIST]))
+        for draws in ([np.array(boxes, np.float32).reshape(-1, 7)], tracks)
+    ]
+
+
+compile_head(model.spec)
+names = CAMERA_SETS[arguments.cameras]
+rows = np.array(list(map_in_processes(measure_camera, names)))
+for name, row in zip([*names, "mean"], [*rows, np.nanmean(rows, 0)], strict=True):
+    print(f"{name:13}", *(f"{value:.3f}" for value in row))
