@@ -6,7 +6,8 @@ from hypothesis.extra.numpy import arrays
 
 from dpsplit.privacy import layout
 from dpsplit.privacy.cell_grid import compute_states
-from dpsplit.privacy.emission import JITTER_DEVIATIONS, Observation, select_cells
+from dpsplit.privacy.drift import COLUMN_COUNT
+from dpsplit.privacy.emission import JITTER_DEVIATIONS, Observation, draw_objects, select_cells
 from dpsplit.privacy.levels import MAX_CELL_COUNT
 
 LAYOUT = layout.get_layout((-0.7, -0.5, 0.2))
@@ -80,3 +81,36 @@ def test_one_release_in_eight_starts_with_a_status():
     statuses = draw_cells([], sequence=8, covered_probability=0.3, moved_probability=0.5)[:, 0] - LAYOUT.grid.cell_count
     fractions = [(statuses == status).mean() for status in (layout.COVERED_STATUS, layout.MOVED_STATUS, 0)]
     assert fractions == pytest.approx([0.3, 0.35, 0.35], abs=0.05)
+
+
+NEAR_PERSON = (90, 50, 170, 170)
+
+
+def list_classes(rows):
+    cells = draw_cells(rows, count=300)
+    return LAYOUT.grid.class_indexes[LAYOUT.grid.decode_cells(cells[cells >= 0].astype(np.intp), 1)[1]]
+
+
+def test_near_head_is_no_object():
+    head = (112, 50, 148, 95, 0.8, 2)
+    assert list_classes([(*NEAR_PERSON, 0.5, 0), head]).tolist() == [0] * 300
+    assert list_classes([head]).tolist() == [2] * 300
+
+
+@pytest.mark.parametrize("box", [(120, 110, 150, 170), (92, 55, 104, 95)], ids=["in front", "further back"])
+def test_person_inside_a_near_box_is_emitted(box):
+    assert set(count_cells([(*NEAR_PERSON, 0.9, 2), (*box, 0.9, 0)])) == {2}
+
+
+def test_near_box_hides_its_score_and_a_minority_class():
+    assert set(count_cells([(*NEAR_PERSON, 0.45, 0)])) == {1}
+    assert count_cells([(*PERSON, 0.45, 0)]).mean() == pytest.approx(0.5, abs=0.06)
+    assert list_classes([(*NEAR_PERSON, 0.9, 0), (*NEAR_PERSON, 0.7, 1)]).mean() < 0.05
+    assert list_classes([(*PERSON, 0.9, 0), (*PERSON, 0.7, 1)]).mean() > 0.1
+
+
+@pytest.mark.parametrize(("box", "expected_shift"), [(NEAR_PERSON, 80), (PERSON, 0)])
+def test_only_near_boxes_drift(box, expected_shift):
+    observation = Observation(np.float32([(*box, 0.9, 0)]), drift=np.tile([1.0, 0, 0, 0], (COLUMN_COUNT, 1)))
+    xs = [draw_objects(observation).states[0, 0] for _ in range(200)]
+    assert np.mean(xs) - (box[0] + box[2]) / 2 == pytest.approx(expected_shift, abs=8)
