@@ -132,6 +132,9 @@ def test_command_runs_every_attacker_and_its_controls_leak(tmp_path):
         report["noise_free"]["face_identification_rate"] > 0.7 > 0.5 > report["no_access"]["face_identification_rate"]
     )
     assert report["noise_free"]["reconstruction_ssim"] > report["released"]["reconstruction_ssim"]
+    door = report["attackers"].pop("door")["all doors"]
+    assert (door["chance_rate"], door["trial_count"]) == (1 / 4, 64)
+    assert door["control_rate"] > 0.5
     assert list(report["attackers"]) == list(informed_attack.ATTACKERS)
     for rows in report["attackers"].values():
         assert {name: row["chance_rate"] for name, row in rows.items()} == dict(
@@ -142,18 +145,20 @@ def test_command_runs_every_attacker_and_its_controls_leak(tmp_path):
     assert Image.open(tmp_path / "audit.png").width > 0
 
 
-@pytest.mark.parametrize("is_timing", [False, True])
-def test_audit_whose_control_does_not_leak_fails(monkeypatch, is_timing):
-    attackers = {"known_secret": {"walking": {"chance_rate": 0.01, "control_rate": 0.02}}}
+@pytest.mark.parametrize("attacker", ["known_secret", "door", "timing"])
+def test_audit_whose_control_does_not_leak_fails(monkeypatch, attacker):
+    rows = {"known_secret": {}, "door": {}, attacker: {"walking": {"chance_rate": 0.01, "control_rate": 0.02}}}
     for name, result in {
         "footage.collect_appearances": [],
-        "informed_audit.audit_appearances": attackers,
+        "informed_audit.audit_appearances": {"known_secret": rows["known_secret"]},
+        "door_footage.collect_doors": [],
+        "door_audit.audit_doors": rows["door"],
         "trained_audit.run_trained_attacks": {},
         "timing.run_timing_audit": {"control_bits_per_s": 0},
     }.items():
         monkeypatch.setattr(f"dpsplit.audit.{name}", lambda *_, result=result, **__: result)
     with pytest.raises(DpsplitError, match=r"shows? nothing"):
-        audit_model(timing=is_timing, as_json=True)
+        audit_model(timing=attacker == "timing", as_json=True)
 
 
 def list_covered_fractions(tmp_path, indexes):

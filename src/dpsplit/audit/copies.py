@@ -2,6 +2,7 @@
 
 import hashlib
 import io
+import itertools
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Literal, TypeAlias, get_args
@@ -36,6 +37,7 @@ class AuditTarget:
     profile: Profile
     galleries: dict[Subject, Gallery]
     seed: int
+    stride: int = 1  # the network runs on one frame in this many, as on a slow board
 
     def build_detector(self, appearance: Appearance, copy: Copy) -> CameraDetector:
         """All appearances of one scenario share a camera, and therefore a secret."""
@@ -58,29 +60,56 @@ def blur_frame(frame: Pixels, generator: np.random.Generator) -> Pixels:
 
 def detect_entries(target: AuditTarget, appearance: Appearance, copy: Copy, indexes: range) -> list[list[Boxes]]:
     """Return the candidates by gallery entry and by released frame. A seventh column is their stillness."""
-    network = Network(target.graphs, target.model, appearance.letterbox.content_size[1])
-    return [detect_frames(network, frames) for frames in observe_entries(target, appearance, copy, indexes)]
+    detector = target.build_detector(appearance, copy)
+
+    def detect_entry(frames: Iterable[tuple[float, Pixels]]) -> Iterator[Boxes]:
+        methods = itertools.cycle([detector.observe_frame] + [detector.shift_observation] * (target.stride - 1))
+        for timestamp_s, pixels in frames:
+            elapsed_s = timestamp_s - appearance.timestamps_s[0]
+            if timestamp_s < 0:
+                detector.network.observe_frame(detector.build_input(pixels), elapsed_s)
+                continue
+            observation = next(methods)(pixels, timestamp_s=elapsed_s)
+            rows = np.column_stack([observation.candidates, observation.stillness])
+            yield rows[rows[:, 4] > MIN_CANDIDATE_SCORE]
+
+    return [list(detect_entry(frames)) for frames in _paste_entries(target, appearance, copy, indexes)]
 
 
 def observe_entries(
     target: AuditTarget, appearance: Appearance, copy: Copy, indexes: range
 ) -> Iterator[Iterator[tuple[float, Arrays]]]:
     """Yield each entry's released frames, as timestamps and network inputs. No weight enters them."""
-    frames, regions, gain = list(map(expand_frame, appearance.frames)), appearance.regions, 1.0
-    if copy == "blurred":
-        generator = np.random.default_rng(0)
-        frames, regions, gain = [blur_frame(frame, generator) for frame in frames], regions + _ENTRY_SHIFT, _ENTRY_GAIN
-    gallery, detector = target.galleries[appearance.subject], target.build_detector(appearance, copy)
+    detector = target.build_detector(appearance, copy)
 
-    def observe_entry(index: int) -> Iterator[tuple[float, Arrays]]:
-        """The step back to timestamp 0 restarts the motion state, so read the entries one after another."""
-        for frame, region, timestamp_s in zip(frames, regions, appearance.timestamps_s, strict=True):
-            pixels = detector.build_input(gallery.paste_entry(frame, index, region, gain=gain))
-            inputs = detector.network.observe_frame(pixels, timestamp_s - appearance.timestamps_s[0])
+    def observe_entry(frames: Iterable[tuple[float, Pixels]]) -> Iterator[tuple[float, Arrays]]:
+        for timestamp_s, pixels in frames:
+            elapsed_s = timestamp_s - appearance.timestamps_s[0]
+            inputs = detector.network.observe_frame(detector.build_input(pixels), elapsed_s)
             if timestamp_s >= 0:
                 yield timestamp_s, inputs
 
-    return map(observe_entry, indexes)
+    return map(observe_entry, _paste_entries(target, appearance, copy, indexes))
+
+
+def _paste_entries(
+    target: AuditTarget, appearance: Appearance, copy: Copy, indexes: range
+) -> Iterator[Iterator[tuple[float, Pixels]]]:
+    """Yield each entry's frames. The step back in time restarts a detector's state, so read them one after another."""
+    frames = list(map(expand_frame, appearance.frames))
+    regions = appearance.regions
+    gain = 1.0
+    if copy == "blurred":
+        generator = np.random.default_rng(0)
+        frames = [blur_frame(frame, generator) for frame in frames]
+        regions = regions + _ENTRY_SHIFT
+        gain = _ENTRY_GAIN
+
+    def paste_entry(index: int) -> Iterator[tuple[float, Pixels]]:
+        for frame, region, timestamp_s in zip(frames, regions, appearance.timestamps_s, strict=True):
+            yield timestamp_s, target.galleries[appearance.subject].paste_entry(frame, index, region, gain=gain)
+
+    return map(paste_entry, indexes)
 
 
 def detect_frames(network: Network, frames: Iterable[tuple[float, Arrays]]) -> list[Boxes]:

@@ -122,8 +122,21 @@ def release_cells(observation: Observation, layout: ReleaseLayout, cost: int, se
 
 
 def build_observation(rows: Boxes) -> Observation:
-    """`rows` are candidates, with their stillness in an optional seventh column."""
+    """`rows` are candidates, with their stillness in an optional seventh column.
+
+    It has no drift, which amounts to telling the informed attackers the drift.
+    """
     return Observation(rows[:, :6], stillness=rows[:, 6:].sum(1))
+
+
+def plant_leak(entries: list[list[Boxes]], max_shift: float) -> list[list[Boxes]]:
+    """Return a control: each side of every box moves by up to `max_shift` of its size, in a pattern of the entry."""
+
+    def shift_boxes(rows: Boxes, pattern: Values) -> Boxes:
+        return rows + np.pad(np.tile(rows[:, 2:4] - rows[:, :2], 2) * pattern, ((0, 0), (0, 3))).astype(np.float32)
+
+    patterns = np.random.default_rng(0).uniform(-max_shift, max_shift, (len(entries), 4))
+    return [[shift_boxes(rows, pattern) for rows in entry] for entry, pattern in zip(entries, patterns, strict=True)]
 
 
 def _score_payloads(

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from dpsplit.audit import informed_attack
 from dpsplit.audit.appearances import Appearance, compute_max_costs
 from dpsplit.audit.copies import COPIES, AuditTarget, Copy, detect_entries
-from dpsplit.audit.evidence import Evidence, Values, collect_evidence
+from dpsplit.audit.evidence import Evidence, Values, collect_evidence, plant_leak
 from dpsplit.audit.informed_attack import ATTACKERS, Attacker, compute_success_rate
 from dpsplit.common.parallel import ProgressCallback, map_in_processes
 from dpsplit.detector.frames import Boxes
@@ -19,8 +19,7 @@ from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S, compute_limits
 LONG_DURATIONS_S = {"face": 300, "plate": 3600}
 _TRIALS_PER_ENTRY = 4
 _ENTRIES_PER_JOB = 25
-# The control's detector moves each side of every box by this fraction of its size, in a pattern that names the entry.
-_CONTROL_SHIFT = 0.12
+_CONTROL_SHIFT = 0.12  # of `plant_leak`
 
 
 class _Case(NamedTuple):
@@ -41,7 +40,7 @@ def audit_appearances(
         is_control, index = job
         rows, limits = candidates[index], compute_limits(target.profile, fps=appearances[index].fps)
         return collect_evidence(
-            {copy: _plant_leak(entries) for copy, entries in rows.items()} if is_control else rows,
+            {copy: plant_leak(entries, _CONTROL_SHIFT) for copy, entries in rows.items()} if is_control else rows,
             layout=target.model.spec.layout,
             costs=compute_max_costs(limits, len(rows["camera"][0])),
             trial_count=_TRIALS_PER_ENTRY * len(rows["camera"]),
@@ -93,14 +92,6 @@ def _detect_copies(
     for (index, copy, _), entries in zip(jobs, results, strict=True):
         candidates[index][copy] += entries
     return candidates
-
-
-def _plant_leak(entries: list[list[Boxes]]) -> list[list[Boxes]]:
-    def shift_boxes(rows: Boxes, pattern: NDArray[np.float64]) -> Boxes:
-        return rows + np.pad(np.tile(rows[:, 2:4] - rows[:, :2], 2) * pattern, ((0, 0), (0, 3))).astype(np.float32)
-
-    patterns = np.random.default_rng(0).uniform(-_CONTROL_SHIFT, _CONTROL_SHIFT, (len(entries), 4))
-    return [[shift_boxes(rows, pattern) for rows in entry] for entry, pattern in zip(entries, patterns, strict=True)]
 
 
 def _build_cases(appearances: Sequence[Appearance], evidence: list[Evidence]) -> list[_Case]:

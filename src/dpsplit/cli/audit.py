@@ -9,6 +9,7 @@ from dpsplit.cli import model_options
 from dpsplit.cli.output import JsonOption, build_progress_printer, print_json, print_table, stdout_console
 from dpsplit.cli.source_options import FaceSizesOption
 from dpsplit.common.errors import DpsplitError, InvalidInputError
+from dpsplit.device.network_pacer import MAX_STRIDE
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
 
 _MIN_CONTROL_GAIN = 0.1  # of the range between chance and certainty
@@ -30,12 +31,28 @@ def _print_summary(report: dict[str, Any]) -> None:
             for access, title in _ACCESS_TITLES.items()
         ),
     )
+    stdout_console.print("A trained attacker without the video, on faces at a door for 10 s:")
+    print_table(
+        ("Door", "Trials", "Chance", "Identified", "Most identifiable heads", "Control"),
+        (
+            (
+                name,
+                row["trial_count"],
+                f"{row['chance_rate']:.1%}",
+                f"{row['rate']:.1%} +- {row['standard_error']:.1%}",
+                ", ".join(f"{rate:.0%}" for rate in row["worst_entry_rates"]),
+                f"{row['control_rate']:.1%}",
+            )
+            for name, row in report["attackers"]["door"].items()
+        ),
+    )
     stdout_console.print("Informed attackers. A long stay is 5 minutes for a face, and an hour for a plate:")
     print_table(
         ("Attacker", "Subject", "Chance", "10 s", "Long stay", "Control"),
         (
             (attacker, scenario, *(f"{row[key]:.1%}" for key in ("chance_rate", "rate", "long_rate", "control_rate")))
             for attacker, rows in report["attackers"].items()
+            if attacker != "door"
             for scenario, row in rows.items()
         ),
     )
@@ -54,7 +71,7 @@ def _check_controls(attackers: dict[str, dict[str, dict[str, Any]]]) -> None:
     """Raise if even the best attacker has missed the planted leak of a scenario."""
     failed_names = [
         name
-        for name, row in attackers["known_secret"].items()
+        for name, row in (attackers["known_secret"] | attackers["door"]).items()
         if row["control_rate"] < row["chance_rate"] + _MIN_CONTROL_GAIN * (1 - row["chance_rate"])
     ]
     if failed_names:
@@ -70,10 +87,18 @@ def audit_model(
     video: Annotated[
         list[Path] | None, typer.Option(help="Place the informed attackers' faces and plates in this video.")
     ] = None,
+    door_video: Annotated[
+        list[Path] | None,
+        typer.Option(help="A video of near, frontal faces. Give two or more: the others train the attack on each."),
+    ] = None,
     faces: Annotated[Path | None, typer.Option(help="A directory with one image per head. Default: synthetic.")] = None,
     _face_sizes: FaceSizesOption = None,
     seed: model_options.SeedOption = 0,
-    appearance_count: Annotated[int, typer.Option(min=1, help="Informed attacks per scenario or video.")] = 3,
+    appearance_count: Annotated[int, typer.Option(min=1, help="Appearances per scenario, video or door.")] = 3,
+    stride: Annotated[
+        int,
+        typer.Option(min=1, max=MAX_STRIDE, help="Run the network on one frame in this many, as a slow board does."),
+    ] = 1,
     training_count: Annotated[int, typer.Option(min=16, help="Appearances on which an attack is trained.")] = 8000,
     trial_count: Annotated[int, typer.Option(min=1, help="Appearances on which a trained attack is scored.")] = 2000,
     picture: Annotated[Path | None, typer.Option(help="Write originals and reconstructions to this PNG file.")] = None,
@@ -97,10 +122,13 @@ def audit_model(
             raise DpsplitError("no control leaked, so this run shows nothing. Use idle cores or a longer --duration")
         return
     model_options.require_module("torch")
+    model_options.require_module("skimage")
     if picture and not (picture.suffix.lower() == ".png" and picture.parent.is_dir()):
         raise InvalidInputError(f"--picture = {picture}: expected a .png file in an existing directory")
     from dpsplit.audit import galleries
     from dpsplit.audit.copies import AuditTarget
+    from dpsplit.audit.door_audit import audit_doors
+    from dpsplit.audit.door_footage import collect_doors
     from dpsplit.audit.footage import collect_appearances
     from dpsplit.audit.informed_audit import audit_appearances
     from dpsplit.audit.trained_audit import run_trained_attacks
@@ -114,9 +142,12 @@ def audit_model(
             "plate": galleries.render_plates(),
         },
         seed=seed,
+        stride=stride,
     )
+    doors = collect_doors(door_video or (), seed=seed, clip_count=appearance_count, duration_s=duration)
     appearances = collect_appearances(video or (), seed=seed, appearance_count=appearance_count, duration_s=duration)
     attackers = audit_appearances(target, appearances, build_progress_printer)
+    attackers["door"] = audit_doors(target, doors, build_progress_printer)
     trained = run_trained_attacks(
         target,
         training_count=training_count,
@@ -124,5 +155,6 @@ def audit_model(
         picture_path=picture,
         build_progress_callback=build_progress_printer,
     )
-    (print_json if as_json else _print_summary)({"profile": profile, "seed": seed, **trained, "attackers": attackers})
+    report = {"profile": profile, "seed": seed, "stride": stride, **trained, "attackers": attackers}
+    (print_json if as_json else _print_summary)(report)
     _check_controls(attackers)
