@@ -257,6 +257,6 @@ async def test_old_etcd_is_refused_before_any_file_changes(deployment, monkeypat
     monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
     request = StartRequest(running_member.run_id, 1, None)
     for coroutine in run_store(runtime), running_member.start_voter(runtime.credentials.identity, request):
-        with pytest.raises(DpsplitError, match=f"needs etcd 3.4.14 to 3.7 .* printed 'etcd Version: {version}'"):
+        with pytest.raises(DpsplitError, match=f"needs etcd 3.4.14 to 3.5 .* printed 'etcd Version: {version}'"):
             await coroutine
     assert [path.read_text() for path in directory.path.rglob("*") if path.is_file()] == [version]

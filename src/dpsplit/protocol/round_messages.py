@@ -229,7 +229,6 @@ SYNC_EDGE = Method(
 SUM_UPLOADS = Method("sum_uploads", SumUploadsRequest, bytes, [Role.COORDINATOR], _MAX_NAMES_BYTES, _MAX_VALUES_BYTES)
 
 # Served by the aggregation helper. The verifier share of an invalid header is empty.
-GET_ANSWERED_ROUND = Method("get_answered_round", Empty, int, [Role.COORDINATOR, Role.OPERATOR, Role.MONITOR])
 GET_HELPER_STATE = Method("get_helper_state", Empty, HelperState, [Role.COORDINATOR])
 GET_VERIFIER_SHARES = Method(
     "get_verifier_shares",
