@@ -1,7 +1,9 @@
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 
-from dpsplit.camera.video_schedule import LiveSchedule
+from dpsplit.camera.video_schedule import LiveSchedule, SlotAssignment
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
@@ -9,6 +11,7 @@ from dpsplit.detector.view import CameraView
 from dpsplit.device.frame_processor import FrameProcessor
 from dpsplit.device.frames import Frame
 from dpsplit.device.network_pacer import MAX_STRIDE, NetworkPacer
+from dpsplit.device.network_selector import NetworkSelector
 from dpsplit.device.training_data import UpdateSource
 from dpsplit.privacy.emission import encode_objects
 from dpsplit.privacy.levels import MAX_CELL_COUNT
@@ -92,3 +95,24 @@ def test_slow_board_skips_the_network_and_keeps_up(network_s, expected_share):
 @pytest.mark.parametrize("delay_s", [0.1, 0.5, 1.5])
 def test_slow_link_never_skips_the_network(delay_s):
     assert run_board(0.04, delay_s * (np.arange(600) % 30 == 20))[0] == 1
+
+
+@pytest.mark.parametrize(
+    ("model", "small_s", "expected_steps"),
+    [
+        (load_packaged_model(), 0.03, ["large", "small"]),
+        (load_packaged_model(), 0.1, ["large", "small", "skipped"]),
+        (load_packaged_model().select_network("large"), 0.03, ["large", "skipped"]),
+    ],
+)
+def test_overloaded_board_takes_the_small_network_before_it_skips_frames(model, small_s, expected_steps):
+    detector = Mock(wraps=CameraDetector(load_graphs(), model, CameraView(fps=15, warp_secret=None)))
+    detector.network = detector._mock_wraps.network
+    processor, steps, busy_s = FrameProcessor(detector, selector=NetworkSelector(large_time_s=0, fps=15)), [], 0
+    for index in range(20):
+        detector.reset_mock()
+        assignment = SlotAssignment(None, (), 0, busy_s)
+        processor.process_frame(Frame(index, index / 15, 0, get_clip().frames[0], assignment=assignment), index)
+        steps.append("skipped" if detector.shift_observation.called else detector.network.name)
+        busy_s = {"large": 0.15, "small": small_s, "skipped": 0}[steps[-1]]
+    assert list(dict.fromkeys(steps)) == expected_steps

@@ -6,7 +6,7 @@ import functools
 import gc
 import logging
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any, ParamSpec, TypeVar
+from typing import TYPE_CHECKING, Annotated, Any, Literal, ParamSpec, TypeVar
 
 import typer
 
@@ -65,6 +65,10 @@ class _CameraOptions:
         ),
     ] = None
     min_score: Annotated[float, typer.Option(min=0, max=1, help="Boxes with a lower score are left out.")] = 0.25
+    network: Annotated[
+        Literal["auto", "small", "large"],
+        typer.Option(help="auto is the large network, or the small one while the board is too slow for a camera."),
+    ] = "auto"
     face_size_texts: FaceSizesOption = None
     is_fixed: CameraTypeOption = None
 
@@ -84,6 +88,7 @@ class _CameraOptions:
             min_score=self.min_score,
             edge_name=self.edge_name,
             max_fps=self.fps,
+            network=self.network,
             feed_path=self.feed_path,
             **fields,
         )
@@ -132,6 +137,10 @@ def detect_objects(
 
     from dpsplit.launcher.device_runtime import open_device_runtime
 
+    if model_path and camera.network != "auto":
+        from dpsplit.detector.model import load_model
+
+        load_model(model_path).select_network(camera.network)  # raises if the model lacks it
     if configuration_path and job.is_recording:
         print_note("note: a recording's crossings are not stored in the deployment's counts")
     counts: collections.Counter[str | None] = collections.Counter()

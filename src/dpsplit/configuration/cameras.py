@@ -1,7 +1,7 @@
 """The file of `dpsplit serve cameras`. Its sources may hold passwords, so no error quotes one."""
 
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 import pydantic
 
@@ -43,6 +43,7 @@ class CameraSettings(Settings):
     output: RelativePath | None = None
     feed_output: RelativePath | None = None
     label_directory: RelativePath | None = None
+    network: Literal["auto", "small", "large"] = "auto"
     fps: Annotated[float, pydantic.Field(ge=0.1, le=60, strict=True)] | None = None
     min_score: Annotated[float, pydantic.Field(ge=0, le=1, strict=True)] = 0.25
 

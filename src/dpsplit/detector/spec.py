@@ -11,6 +11,7 @@ from dpsplit.privacy.cell_grid import MAX_LOG_ASPECT
 from dpsplit.privacy.layout import ReleaseLayout, get_layout
 
 NetworkName: TypeAlias = Literal["large", "small"]
+NetworkChoice: TypeAlias = Literal["auto", "small", "large"]
 
 # Each network's prefix of its weights, layers, graph files and basis. The first one that a model has is its default.
 NETWORK_PREFIXES: Mapping[NetworkName, str] = {"large": "", "small": "small."}

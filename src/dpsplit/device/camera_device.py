@@ -32,6 +32,7 @@ from dpsplit.device.link_process import OpenCamera
 from dpsplit.device.live_timing import LiveTiming
 from dpsplit.device.model_work import ModelWork
 from dpsplit.device.models import load_first_model
+from dpsplit.device.network_selector import NetworkSelector
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.device.result_queue import ResultQueue
 from dpsplit.device.slot_schedules import FILE_LOOKAHEAD_COUNT, MIN_PERIOD_S
@@ -45,6 +46,7 @@ _ONLINE_TIMEOUT_S = 20
 _STOP_TIMEOUT_S = 15
 _LAST_RESULT_TIMEOUT_S = 120
 _BENCHMARK_FRAME_COUNT = 12
+_LIVE_BENCHMARK_FRAME_COUNT = 3  # a wrong choice of the network lasts only 2 s
 _DECODING_ALLOWANCE_PER_PIXEL_S = 1e-8
 _MIN_GAP_S = 1.0  # after which the slots are sent before the frame is detected
 _MIN_CALL_LEAD_S = 0.025  # from a call of the Python interface to its slot
@@ -93,9 +95,15 @@ class CameraDevice:
             log_prefix=log_prefix,
         )
         is_live = camera.plan is None and not camera.awaits_results
-        frame_count = 1 if is_live else _BENCHMARK_FRAME_COUNT  # a live source needs only the kernels to be loaded
-        self._work_s = _measure_work_s(CameraDetector(graphs, held.model, camera.view), frame_count)
-        self._processor = FrameProcessor(detector, log_prefix)
+        frame_count = _LIVE_BENCHMARK_FRAME_COUNT if is_live else _BENCHMARK_FRAME_COUNT
+        benchmark_detector = CameraDetector(graphs, held.model, camera.view)
+        if camera.network != "auto":
+            detector.network.preferred_name = benchmark_detector.network.preferred_name = camera.network
+        self._work_s = _measure_work_s(benchmark_detector, frame_count)
+        selector = None
+        if camera.network == "auto" and (is_live or not camera.is_recording):  # A recording's frames can wait.
+            selector = NetworkSelector(large_time_s=self._work_s / 2, fps=camera.view.fps)
+        self._processor = FrameProcessor(detector, log_prefix, selector)
         self._model_work = ModelWork(self._processor, graphs, camera, lambda message: self._send_message(message))
         self._results = ResultQueue(
             self._deliver_result,

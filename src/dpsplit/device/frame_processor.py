@@ -15,6 +15,7 @@ from dpsplit.detector.sampling import CameraImage
 from dpsplit.device.frames import Frame
 from dpsplit.device.link_messages import FrameDetected, SlotTiming
 from dpsplit.device.network_pacer import NetworkPacer
+from dpsplit.device.network_selector import NetworkSelector
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.device.training_data import TrainingFrame
 from dpsplit.privacy.emission import EmittedObjects, Observation
@@ -38,12 +39,14 @@ class ProcessedFrame(NamedTuple):
 class FrameProcessor:
     """One thread calls `process_frame`. Any thread may call the other methods.
 
-    A live source's frames skip the network while the CPU is too slow for all of them.
+    A live source's frames skip the network while the CPU is too slow for all of them. With a `selector`, the small
+    network comes before that.
     """
 
-    def __init__(self, detector: CameraDetector, log_prefix: str = "") -> None:
+    def __init__(self, detector: CameraDetector, log_prefix: str = "", selector: NetworkSelector | None = None) -> None:
         self.detector = detector
         self._pacer = NetworkPacer()
+        self._selector = selector
         self._log_prefix = log_prefix
         self._models: collections.deque[tuple[int, Model]] = collections.deque()  # with their first slots' numbers
         self._training_times_s: list[float] = []
@@ -76,10 +79,29 @@ class FrameProcessor:
         return ProcessedFrame(frame, slot_number, self.detector.model, observation.candidates, boxes, objects)
 
     def _observe_frame(self, frame: Frame) -> Observation:
-        if frame.assignment is None or self._pacer.admit_frame(self._timestamp_s, frame.assignment.busy_s):
-            return self.detector.observe_frame(frame.pixels, timestamp_s=self._timestamp_s)
-        self._problems.log_problem(f"{self._log_prefix}the CPU is too slow to detect in every frame")
-        return self.detector.shift_observation(frame.pixels, timestamp_s=self._timestamp_s)
+        network = self.detector.network
+        selector = self._selector if len(network.model.network_names) > 1 else None
+        is_admitted = frame.assignment is None or self._pacer.admit_frame(self._timestamp_s, frame.assignment.busy_s)
+        if selector and not is_admitted:
+            if selector.name == "large":
+                self._pacer = NetworkPacer()  # its debt was the large network's
+                is_admitted = True
+            selector.record_overload(self._timestamp_s)
+        if selector and selector.name != network.preferred_name:
+            network.preferred_name = selector.name
+            _logger.info("%sthe %s network runs from now on, for the CPU's speed", self._log_prefix, selector.name)
+        if network.preferred_name not in network.model.network_names:
+            self._problems.log_problem(
+                f"{self._log_prefix}the model has no {network.preferred_name} network, so the {network.name} one runs"
+            )
+        if not is_admitted:
+            self._problems.log_problem(f"{self._log_prefix}the CPU is too slow to detect in every frame")
+            return self.detector.shift_observation(frame.pixels, timestamp_s=self._timestamp_s)
+        start_s = time.monotonic()
+        observation = self.detector.observe_frame(frame.pixels, timestamp_s=self._timestamp_s)
+        if selector:
+            selector.record_detection(self._timestamp_s, time.monotonic() - start_s)
+        return observation
 
     def _keep_training_frame(self, frame: Frame) -> None:
         times_s = self._training_times_s

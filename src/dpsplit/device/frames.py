@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from dpsplit.camera.video_schedule import FramePlan, SlotAssignment
 from dpsplit.common.version import get_software_version
 from dpsplit.configuration.privacy import PrivacySettings
+from dpsplit.detector.spec import NetworkChoice
 from dpsplit.detector.view import CameraView
 from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S, compute_limits
 from dpsplit.protocol.account_messages import CameraSettings
@@ -36,6 +37,7 @@ class Camera:
     plan: FramePlan | None = None  # None for a live source
     awaits_results: bool = False  # the source gives a frame only after the previous frame's result
     label_directory: Path | None = None
+    network: NetworkChoice = "auto"
 
     def extend_frame_limit(self, frame_limit: int) -> int:
         """Return a limit that covers the same frames in a copy that also has the hidden and the absent frames."""

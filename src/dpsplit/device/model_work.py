@@ -1,6 +1,7 @@
 """The slow work of a camera's process: it prepares models and computes updates, beside the frames."""
 
 import asyncio
+import dataclasses
 import logging
 import os
 import time
@@ -96,7 +97,8 @@ class ModelWork:
         try:
             if not frames:
                 raise DpsplitError("no frame was available for training")
-            update = await self._run_update(self._source, request.model, frames, request.mechanism, timeout_s)
+            source = dataclasses.replace(self._source, network_name=self._processor.detector.network.name)
+            update = await self._run_update(source, request.model, frames, request.mechanism, timeout_s)
         except (DpsplitError, OSError) as error:
             _logger.warning("no update was computed within %.1f s: %r", timeout_s, error)
             return

@@ -19,6 +19,7 @@ from dpsplit.camera.video_schedule import FramePlan, count_absent_frames, plan_f
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.detector.frames import Pixels
+from dpsplit.detector.spec import NetworkChoice
 from dpsplit.device.annotated_video import check_video_path, start_annotator
 from dpsplit.device.camera_device import CameraDevice
 from dpsplit.device.frames import Camera, DetectionResult, Frame
@@ -88,6 +89,7 @@ class VideoJob:
     max_fps: float | None = None
     max_frame_count: int | None = None
     label_directory: Path | None = None
+    network: NetworkChoice = "auto"
     output_path: Path | None = None
     feed_path: Path | None = None
     video_path: Path | None = None
@@ -149,6 +151,7 @@ class VideoPipeline:
             is_recording=job.is_recording,
             plan=job.plan,
             label_directory=job.label_directory,
+            network=job.network,
         )
         self._runtime = runtime
         self._job = job

@@ -88,6 +88,7 @@ async def _wait_for_job(camera: ServedCamera) -> VideoJob:
         min_score=settings.min_score,
         edge_name=camera.edge_name,
         max_fps=settings.fps,
+        network=settings.network,
         label_directory=settings.label_directory,
         output_path=settings.output,
         feed_path=settings.feed_output,
