@@ -48,11 +48,11 @@ async def test_devices_leave_an_edge_whose_certificate_expires(tmp_path, monkeyp
 async def test_edge_closes_the_session_of_a_device_whose_certificate_expires(tmp_path, monkeypatch):
     cluster = EdgeCluster(tmp_path)
     issue_credentials(cluster.deployment, Role.DEVICE, "camera", lifetime_days=1)
-    closed_ids, close_session = [], worker_pool.WorkerPool._close_session
+    closed_ids, close_sessions = [], worker_pool.WorkerPool._close_sessions
     monkeypatch.setattr(
         worker_pool.WorkerPool,
-        "_close_session",
-        lambda pool, device_id: closed_ids.append(device_id) or close_session(pool, device_id),
+        "_close_sessions",
+        lambda pool, device_ids: closed_ids.extend(device_ids) or close_sessions(pool, device_ids),
     )
     shift_clock(monkeypatch, worker_pool, days=2)  # TLS keeps the real time
     async with cluster.run_servers():

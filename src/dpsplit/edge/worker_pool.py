@@ -1,6 +1,7 @@
 """An edge's workers: their replacement when one fails, and the assignment of each device's session to one of them."""
 
 import asyncio
+import collections
 import logging
 import secrets
 import time
@@ -60,7 +61,7 @@ class _Run(NamedTuple):
 
 
 class WorkerPool:
-    """A device has at most one session per edge, on the worker that had the lowest frame rate when it was opened."""
+    """A device has at most one session per edge, which stays on the worker that `_select_worker` has chosen."""
 
     def __init__(self, runtime: Runtime, request_model: Callable[[int], None]) -> None:
         """`request_model` takes the digest prefix of a model that a release needs and a worker lacks."""
@@ -132,7 +133,7 @@ class WorkerPool:
         session_id = worker.allocate_session_id(device.name, request)
         key = secrets.token_bytes(32)
         if previous:
-            self._close_session(device.name)
+            self._close_sessions([device.name])
         max_update_cost = _MAX_UPDATE_COSTS.get(request.camera.profile, 0) if request.joins_rounds else 0
         self._assignments[device.name] = _Assignment(
             worker, session_id, grant.incarnation, device.key_digest, max_update_cost, device.expires_at_s
@@ -161,9 +162,7 @@ class WorkerPool:
 
     def close_sessions(self, is_selected: Callable[[bytes], bool]) -> None:
         """`is_selected` takes the digest of a device's key."""
-        for device_id, assignment in list(self._assignments.items()):
-            if is_selected(assignment.key_digest):
-                self._close_session(device_id)
+        self._close_sessions([name for name, item in self._assignments.items() if is_selected(item.key_digest)])
 
     def set_invitations(self, get_invited_round: Callable[[str], int]) -> None:
         for worker in self._workers.values():
@@ -215,18 +214,20 @@ class WorkerPool:
         ]
         if request.is_optional and not (workers := spare_workers):
             raise NoSpareCapacityError(f"the edge {self._runtime.name} has no spare capacity")
-        return min(workers, key=lambda item: (item.is_unreachable, item not in spare_workers, item.planned_frame_rate))
+        return min(workers, key=lambda item: (item.is_unreachable, item not in spare_workers, item.rank_load(fps)))
 
-    def _close_session(self, device_id: str) -> None:
-        assignment = self._assignments.pop(device_id)
-        assignment.worker.client.send_command(worker_messages.RemoveSessions([assignment.session_id]))
+    def _close_sessions(self, device_ids: list[str]) -> None:
+        session_ids: dict[WorkerState, list[int]] = collections.defaultdict(list)
+        for assignment in map(self._assignments.pop, device_ids):
+            session_ids[assignment.worker].append(assignment.session_id)
+        for worker, own_ids in session_ids.items():
+            worker.client.send_command(worker_messages.RemoveSessions(own_ids))
 
     async def _close_expired_sessions(self) -> None:
         while True:
             await asyncio.sleep(_EXPIRY_CHECK_INTERVAL_S)
             now_s = time.time()
-            for device_id in [name for name, item in self._assignments.items() if item.expires_at_s < now_s]:
-                self._close_session(device_id)
+            self._close_sessions([name for name, item in self._assignments.items() if item.expires_at_s < now_s])
 
     def _send_served_spend(self, device_id: str) -> None:
         """Make the device's session continue from the spend that its run's closed sessions have reached."""

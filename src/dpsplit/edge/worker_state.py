@@ -14,6 +14,9 @@ from dpsplit.protocol.messages import OpenSessionRequest
 
 # A worker that has stalled for this long gets no new session, and nothing waits for it.
 MAX_STALL_S = 1.5
+# Each busy worker pays the fixed cost of its batches, so one is filled up to this fraction of its capacity before the
+# next gets a session. It then answers a frame of all its cameras, at 15 frames/s and in phase, within 14 ms.
+_PACKED_UTILIZATION = 0.2
 # The port counts as unreachable after this many recent sessions that ended without a datagram.
 _UNREACHED_SESSION_COUNT, _UNREACHED_WINDOW_S = 2, 30.0
 
@@ -53,6 +56,11 @@ class WorkerState:
             max_frame_rate = MAX_TARGET_UTILIZATION * self.report.max_frame_rate
             return not self.report.slowness and self.planned_frame_rate + fps <= max_frame_rate
         return fps <= self.spare_frame_rate
+
+    def rank_load(self, fps: float) -> float:
+        """Return a lower value for a better worker for a new session: fill few workers a little, and then all evenly."""
+        is_light = self.planned_frame_rate + fps <= _PACKED_UTILIZATION * self.report.max_frame_rate
+        return -self.planned_frame_rate if is_light else self.planned_frame_rate
 
     def allocate_session_id(self, device_id: str, request: OpenSessionRequest) -> int:
         if len(self.device_ids) >= MAX_SESSION_COUNT:
