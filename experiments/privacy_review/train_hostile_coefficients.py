@@ -59,7 +59,9 @@ def build_example(inputs: list[dict], region: np.ndarray, entry_indexes: list[in
         for name in LEVEL_NAMES
     ]
     arrays = (
-        convert_codes(torch.tensor(np.concatenate([entry[name] for entry in inputs])), NETWORK.input_ranges[name], torch.float32)
+        convert_codes(
+            torch.tensor(np.concatenate([entry[name] for entry in inputs])), NETWORK.input_ranges[name], torch.float32
+        )
         for name in ("image", "motion")
     )
     predictions = NETWORK(Arithmetic(), *(array.permute(0, 3, 1, 2) for array in arrays))[:, :7].clone()

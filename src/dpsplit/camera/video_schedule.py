@@ -26,6 +26,7 @@ _PLAN_LEAD_S = 2.5
 _MIN_PLAN_LEAD_COUNT = 3  # intervals
 _BACKLOG_PLAN_LEAD_S = 30.0  # covers a reconnection and the wait for its keyframe
 _FIT_INTERVAL_S = 0.5
+_MAX_EXACT_ERROR_S = 0.0002  # of a prediction; a smaller one saves the next fit
 _SHORT_FIT_S = 1.5  # shows a change of the rate
 _MIN_SHORT_FIT_COUNT = 7  # timestamps
 _MAX_FIT_COUNT = 300
@@ -110,6 +111,7 @@ class _SlotPlan:
         self._has_min_interval = has_min_interval
         self._times_s: collections.deque[float] = collections.deque(maxlen=_MAX_FIT_COUNT)
         self._fit = _Fit(0, period_s)
+        self._is_fit_exact = False  # it has predicted every timestamp since it was computed
         self._fitted_at_s = -math.inf
         self.slots: collections.deque[Slot] = collections.deque()  # that no frame has taken or passed
         self.last_slot = Slot(-1, -math.inf, 0)
@@ -117,6 +119,7 @@ class _SlotPlan:
 
     def start_connection(self) -> None:
         self._times_s.clear()
+        self._is_fit_exact = False
         self._fitted_at_s = -math.inf
 
     def shift_timestamps(self, shift_s: float) -> None:
@@ -124,6 +127,9 @@ class _SlotPlan:
         self._times_s = collections.deque((time_s + shift_s for time_s in self._times_s), _MAX_FIT_COUNT)
 
     def add_timestamp(self, time_s: float) -> None:
+        if self._is_fit_exact:
+            errors_s = time_s - self.snap_timestamp(time_s), time_s - self._times_s[-1] - self._fit.interval_s
+            self._is_fit_exact = max(map(abs, errors_s)) < _MAX_EXACT_ERROR_S
         self._times_s.append(time_s)
 
     def snap_timestamp(self, time_s: float) -> float:
@@ -137,7 +143,9 @@ class _SlotPlan:
         if time_s < self._fitted_at_s + _FIT_INTERVAL_S and self.last_slot.time_s >= time_s + lead_s:
             return
         self._fitted_at_s = time_s
-        self._fit = self._fit_grid()
+        if not self._is_fit_exact:
+            self._fit = self._fit_grid()
+            self._is_fit_exact = len(self._times_s) >= _MIN_SHORT_FIT_COUNT
         origin_s, interval_s, deviation_s, _ = self._fit
         is_decimated = interval_s * _RATE_TOLERANCE < self.period_s
         tolerance_s = max(interval_s / 2, 0 if is_decimated else _JITTER_TOLERANCE_FACTOR * deviation_s)

@@ -29,13 +29,19 @@ class JitterSelector(selectors.SelectSelector):
         super().__init__()
         self._max_wake_delay_s = max_wake_delay_s
         self._is_tcp: dict[int, bool] = {}  # by file descriptor
+        self._descriptors: dict[bool, tuple[list[int], list[int]]] = {}  # to read and to write, by `includes_tcp`
         self._tcp_due_at_s = math.inf  # finite while a TCP event is delayed
 
     def register(self, fileobj: Any, events: int, data: Any = None) -> selectors.SelectorKey:
         key = super().register(fileobj, events, data)
         with socket.socket(fileno=os.dup(key.fd)) as duplicate:
             self._is_tcp[key.fd] = duplicate.proto == socket.IPPROTO_TCP
+        self._descriptors.clear()
         return key
+
+    def unregister(self, fileobj: Any) -> selectors.SelectorKey:
+        self._descriptors.clear()
+        return super().unregister(fileobj)
 
     def select(self, timeout: float | None = None) -> list[tuple[selectors.SelectorKey, int]]:
         tcp_delay_s = self._tcp_due_at_s - time.monotonic()
@@ -53,15 +59,16 @@ class JitterSelector(selectors.SelectSelector):
         return other_events
 
     def _wait_for_events(self, timeout_s: float, *, includes_tcp: bool) -> list[tuple[selectors.SelectorKey, int]]:
-        keys = [key for key in self.get_map().values() if includes_tcp or not self._is_tcp[key.fd]]
+        if includes_tcp not in self._descriptors:
+            keys = [key for key in self.get_map().values() if includes_tcp or not self._is_tcp[key.fd]]
+            self._descriptors[includes_tcp] = (
+                [key.fd for key in keys if key.events & selectors.EVENT_READ],
+                [key.fd for key in keys if key.events & selectors.EVENT_WRITE],
+            )
         readable, writable, _ = select.select(
-            [key.fd for key in keys if key.events & selectors.EVENT_READ],
-            [key.fd for key in keys if key.events & selectors.EVENT_WRITE],
-            [],
-            None if timeout_s == math.inf else timeout_s,
+            *self._descriptors[includes_tcp], [], None if timeout_s == math.inf else timeout_s
         )
         return [
-            (key, mask)
-            for key in keys
-            if (mask := selectors.EVENT_READ * (key.fd in readable) | selectors.EVENT_WRITE * (key.fd in writable))
+            (self.get_key(fd), selectors.EVENT_READ * (fd in readable) | selectors.EVENT_WRITE * (fd in writable))
+            for fd in {*readable, *writable}
         ]

@@ -18,6 +18,7 @@ from dpsplit.device.driver import CallAt, Cancellable
 from dpsplit.device.frame_processor import ProcessedFrame
 from dpsplit.device.frames import DetectionResult, Reason
 from dpsplit.device.link_messages import SlotStarted
+from dpsplit.device.results import discard_reply
 from dpsplit.device.transitions import DeliverResult
 from dpsplit.protocol.datagrams import DEADLINE_MS
 
@@ -194,12 +195,8 @@ class ResultQueue:
         reply = outcome.reply if reason is None else None
         boxes = fuse_reply(processed.boxes, reply)
         latency_ms = max((self._get_time_s() - pending.captured_at_s) * 1000, 0)
-        if reply is not None and latency_ms > DEADLINE_MS:
-            reason = Reason.TIMEOUT
-            reply = None
-            boxes = fuse_reply(processed.boxes, None)
         has_slot_model = pending.slot is not None and pending.slot.model_digest == processed.model.digest
-        return DetectionResult(
+        result = DetectionResult(
             frame_index=processed.frame.index,
             timestamp_s=processed.frame.timestamp_s,
             source="local" if reply is None else "offloaded",
@@ -214,3 +211,4 @@ class ResultQueue:
             class_names=processed.model.class_names,
             cost=outcome.cost,
         )
+        return discard_reply(result) if reply is not None and latency_ms > DEADLINE_MS else result

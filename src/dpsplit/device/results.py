@@ -36,6 +36,13 @@ class FrameResult:
     boxes: tuple[Box, ...]
 
 
+def discard_reply(result: DetectionResult) -> DetectionResult:
+    """Return the local result of a frame whose offloaded one would be late."""
+    boxes = result.boxes.copy()
+    boxes[:, -1] = NO_TRACK
+    return result._replace(source="local", reason=Reason.TIMEOUT, boxes=boxes, reply=None)
+
+
 @dataclasses.dataclass(frozen=True)
 class ResultFormat:
     device_id: str
