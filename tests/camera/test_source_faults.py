@@ -14,7 +14,7 @@ import pytest
 
 from dpsplit.camera.containers import get_pixel_aspect_ratio
 from dpsplit.camera.video import VideoSource, parse_source, probe_source, read_frames
-from dpsplit.camera.video_schedule import BacklogError, SourceClock, plan_frames
+from dpsplit.camera.video_schedule import BacklogError, BacklogMonitor, plan_frames
 from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.device.video_pipeline import VideoJob, open_source
 from dpsplit.launcher.local_configuration import generate_free_ports
@@ -172,7 +172,7 @@ def test_service_of_systemd_waits_after_a_refused_password_instead_of_restarting
 
 
 def test_sender_reports_of_an_rtsp_server_reach_the_clock(tmp_path, monkeypatch):
-    monkeypatch.setattr(SourceClock, "observe_report", observe_report := mock.Mock())
+    monkeypatch.setattr(BacklogMonitor, "observe_report", observe_report := mock.Mock())
     with RtspServer(write_test_pattern(tmp_path / "street.mp4", duration_s=60)) as server:
         assert any(observe_report.called for _ in read_frames(parse_source(server.url), 15, threading.Event()))
     ntp_time_s = time.time() + 2_208_988_800

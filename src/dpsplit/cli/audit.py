@@ -59,7 +59,15 @@ def _print_summary(report: dict[str, Any]) -> None:
 
 
 def _print_timing(report: dict[str, Any]) -> None:
-    keys = ("source", "has_output", "is_training", "bits_per_s", "min_detectable_bits_per_s")
+    keys = (
+        "source",
+        "has_output",
+        "is_training",
+        "has_real_time",
+        "camera_count",
+        "bits_per_s",
+        "min_detectable_bits_per_s",
+    )
     rows = (
         [f"{row[key]:.3g}" if isinstance(row[key], float) else row[key] for key in keys]
         for row in report["timing"]["cases"]
