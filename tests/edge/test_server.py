@@ -88,14 +88,14 @@ async def test_edge_opens_no_session_before_it_has_read_the_revocations(cluster)
     await open_session(cluster, runtime, grant)
 
 
-async def test_sessions_are_spread_over_workers_and_expire_when_idle(cluster):
+async def test_few_sessions_share_a_worker_and_expire_when_idle(cluster):
+    await wait_for_status(cluster, lambda status: status.spare_frame_rate > 0)
     runtimes = [cluster.deployment.build_runtime(Role.DEVICE, f"camera-{index}") for index in range(8)]
     _, *tickets = await asyncio.gather(
         wait_for_status(cluster, lambda status: status.idle_session_count > 0 == status.session_count),
         *(open_session(cluster, runtime, sign_grant(cluster, runtime.name)) for runtime in runtimes),
     )
-    ports = [ticket.datagram_port for ticket in tickets]
-    assert [ports.count(port) for port in set(ports)] == [4, 4]
+    assert len({ticket.datagram_port for ticket in tickets}) == 1
     assert len({ticket.key for ticket in tickets}) == 8
     await wait_for_status(cluster, lambda status: status.idle_session_count == 0)
 
