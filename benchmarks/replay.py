@@ -8,6 +8,7 @@ from typing import NamedTuple
 from dpsplit.camera.picture import PictureBuilder
 from dpsplit.common.parallel import map_in_processes
 from dpsplit.detector.camera_detector import CameraDetector
+from dpsplit.detector.emission import Observation
 from dpsplit.detector.frames import Letterbox
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import Model
@@ -16,7 +17,6 @@ from dpsplit.detector.sampling import CameraImage, FittedImage, fit_image
 from dpsplit.detector.stillness import StillnessMonitor
 from dpsplit.detector.view import CameraView
 from dpsplit.evaluation.footage import build_footage_view
-from dpsplit.privacy.emission import Observation
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.scenes.clips import SceneSettings, render_clip
 from dpsplit.scenes.street.scene import StreetScene

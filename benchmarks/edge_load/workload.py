@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from dpsplit.common.parallel import map_in_processes
 from dpsplit.detector.camera_detector import CameraDetector
+from dpsplit.detector.emission import Observation, select_cells
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_RATE_HZ, FRAME_WIDTH, Letterbox
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
@@ -15,7 +16,6 @@ from dpsplit.detector.replies import get_activity
 from dpsplit.detector.spec import ModelSpec
 from dpsplit.evaluation.footage import FIXED_WARM_UP_S, MOVING_WARM_UP_S, build_footage_view
 from dpsplit.privacy.controller import NoiseController
-from dpsplit.privacy.emission import Observation, select_cells
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile

@@ -15,8 +15,8 @@ from dpsplit.audit.likelihood import Sources, compute_cell_probabilities
 from dpsplit.audit.trained_audit import compute_ssim
 from dpsplit.cli.audit import audit_model
 from dpsplit.common.errors import DpsplitError, InvalidInputError
+from dpsplit.detector.emission import Observation, compute_emissions, draw_emitted_indexes, select_cells
 from dpsplit.detector.view import expand_frame
-from dpsplit.privacy.emission import Observation, compute_emissions, draw_emitted_indexes, select_cells
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.layout import get_layout
 from dpsplit.privacy.profiles import get_profile

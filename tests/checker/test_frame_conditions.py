@@ -7,8 +7,9 @@ import types
 import numpy as np
 import pytest
 
+from dpsplit.detector import emission
 from dpsplit.device.frames import Reason
-from dpsplit.privacy import emission, release
+from dpsplit.privacy import release
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.protocol import health_messages, messages
 from dpsplit.protocol.codec import encode_message

@@ -5,7 +5,7 @@ import dataclasses
 import numpy as np
 import pytest
 
-from dpsplit.privacy.emission import Observation, select_cells
+from dpsplit.detector.emission import Observation, select_cells
 from dpsplit.privacy.release import create_release
 from dpsplit.tracking.scene_states import SLOW_BOARD
 from tests.feed.test_observed_time import Pipeline

@@ -2,8 +2,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from dpsplit.detector.emission import Observation, select_cells
 from dpsplit.privacy.controller import NoiseController
-from dpsplit.privacy.emission import Observation, select_cells
 from dpsplit.privacy.guarantees import compute_default_budget, compute_limits
 from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.privacy.profiles import get_profile

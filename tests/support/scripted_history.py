@@ -17,11 +17,11 @@ from msgspec.structs import replace
 from dpsplit.accountant import ledger
 from dpsplit.common.errors import UnavailableError
 from dpsplit.configuration.endpoints import EdgeEndpoint
+from dpsplit.detector.emission import Observation, select_cells
 from dpsplit.device.device import RELEASE_WAIT_S
 from dpsplit.device.events import CostChosen, ModelActivated, ReleaseCreated, ScoresObserved, StatusObserved
 from dpsplit.device.frames import DetectionResult, Frame, Reason
 from dpsplit.privacy.controller import NoiseController
-from dpsplit.privacy.emission import Observation, select_cells
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.layout import STATUS_INTERVAL, get_layout
 from dpsplit.privacy.profiles import get_profile

@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
+from dpsplit.detector.emission import Observation
 from dpsplit.detector.frames import Letterbox
-from dpsplit.privacy.emission import Observation
 from dpsplit.protocol.camera_layout import DIRECTIONS, CameraLayout, Line, Zone
 from dpsplit.tracking.counting import TrackCounter
 from dpsplit.tracking.records import FRAME_DTYPE, TRACK_ROW_DTYPE, TrackedFrames

@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 from dpsplit.detector.boxes import fuse_reply
+from dpsplit.detector.emission import Observation
 from dpsplit.detector.frames import Letterbox
 from dpsplit.detector.head_settings import HeadSettings
 from dpsplit.detector.overlap import compute_iou
@@ -13,7 +14,6 @@ from dpsplit.detector.view import CameraView
 from dpsplit.device.frames import DetectionResult
 from dpsplit.device.results import ResultFormat
 from dpsplit.evaluation.pipeline import release_observations, track_payloads
-from dpsplit.privacy.emission import Observation
 from dpsplit.privacy.levels import LEVEL_COSTS
 from dpsplit.tracking.head import Head
 from dpsplit.tracking.records import TrackedFrames

@@ -19,6 +19,7 @@ from dpsplit.audit.galleries import Gallery, Subject, render_faces, render_plate
 from dpsplit.common.parallel import map_in_threads
 from dpsplit.datasets.dataset import Dataset, map_box_classes
 from dpsplit.detector.boxes import compute_local_boxes
+from dpsplit.detector.emission import SCORE_RANGE
 from dpsplit.detector.frames import Boxes
 from dpsplit.detector.geometry import BOX_VALUE_COUNT
 from dpsplit.detector.graphs import Graphs
@@ -28,7 +29,6 @@ from dpsplit.detector.network import Arrays, Network
 from dpsplit.detector.spec import NetworkName, list_duplicate_classes
 from dpsplit.detector.view import expand_frame
 from dpsplit.evaluation.footage import Footage, FootageFrame, list_dataset_footage, list_synthetic_footage
-from dpsplit.privacy.emission import SCORE_RANGE
 from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
 from dpsplit.scenes.sprites import CLASS_NAMES

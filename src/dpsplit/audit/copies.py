@@ -13,13 +13,13 @@ from PIL import Image
 from dpsplit.audit.appearances import Appearance
 from dpsplit.audit.galleries import Gallery, Subject
 from dpsplit.detector.camera_detector import CameraDetector
+from dpsplit.detector.emission import MIN_CANDIDATE_SCORE
 from dpsplit.detector.frames import Boxes, Pixels
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.network import Arrays, Network
 from dpsplit.detector.stillness import StillnessMonitor
 from dpsplit.detector.view import CameraView, expand_frame
-from dpsplit.privacy.emission import MIN_CANDIDATE_SCORE
 from dpsplit.privacy.profiles import Profile
 
 # An attacker with the exact video runs it under warps of its own. One with a blurred copy uses none.

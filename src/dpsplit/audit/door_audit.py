@@ -17,9 +17,9 @@ from dpsplit.audit.door_footage import Door
 from dpsplit.audit.evidence import STATE_SIZE, Values, build_observation, plant_leak, release_cells
 from dpsplit.common.parallel import ProgressCallback, map_in_processes
 from dpsplit.detector.boxes import compute_local_boxes
+from dpsplit.detector.drift import Drift, DriftProcess
+from dpsplit.detector.emission import Observation
 from dpsplit.detector.frames import FRAME_RATE_HZ, INPUT_SCALE, Boxes
-from dpsplit.privacy.drift import Drift, DriftProcess
-from dpsplit.privacy.emission import Observation
 from dpsplit.privacy.guarantees import compute_limits
 
 _TRIAL_COUNT = 8  # per clip and gallery entry

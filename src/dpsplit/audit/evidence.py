@@ -12,10 +12,10 @@ from numpy.typing import NDArray
 
 from dpsplit.audit.copies import Copy
 from dpsplit.audit.likelihood import Sources, compute_cell_probabilities, compute_deviations, compute_log_likelihoods
+from dpsplit.detector.emission import Emissions, Observation, compute_order_rates, select_cells
 from dpsplit.detector.frames import Boxes
 from dpsplit.detector.overlap import compute_iou
 from dpsplit.privacy.cell_grid import SHAPE_STEPS, compute_sizes
-from dpsplit.privacy.emission import Emissions, Observation, compute_order_rates, select_cells
 from dpsplit.privacy.layout import ReleaseLayout
 from dpsplit.privacy.levels import Level
 from dpsplit.privacy.release import create_release

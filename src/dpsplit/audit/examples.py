@@ -14,11 +14,11 @@ from dpsplit.audit.copies import AuditTarget
 from dpsplit.audit.evidence import Values, compute_sent_probabilities, release_cells
 from dpsplit.audit.galleries import SUBJECTS, Subject
 from dpsplit.detector.camera_detector import CameraDetector
+from dpsplit.detector.emission import Observation
 from dpsplit.detector.frames import FRAME_RATE_HZ, Pixels
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView, expand_frame
 from dpsplit.privacy.cell_grid import compute_sizes, compute_states
-from dpsplit.privacy.emission import Observation
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.scenes.clips import Scene, render_frames
 from dpsplit.scenes.tracks import Track

@@ -1,6 +1,8 @@
 """All pixel work of one camera. Everything here derives from the clean frame, and stays on the device."""
 
 from dpsplit.detector.boxes import compute_local_boxes, fuse_reply
+from dpsplit.detector.drift import DriftProcess
+from dpsplit.detector.emission import Observation, draw_objects
 from dpsplit.detector.frames import Boxes, Pixels, get_planes
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
@@ -11,7 +13,7 @@ from dpsplit.detector.stillness import StillnessMonitor
 from dpsplit.detector.view import CameraView
 from dpsplit.detector.view_state import ViewMonitor
 from dpsplit.detector.warp import SecretWarp
-from dpsplit.privacy.emission import EmittedObjects, Observation, draw_objects
+from dpsplit.privacy.emission import EmittedObjects
 
 # A board is slow while the network has skipped more than this share of the recent frames.
 _SLOW_SKIPPED_SHARE = 0.25
@@ -28,6 +30,7 @@ class CameraDetector:
         self._warp = SecretWarp(view)
         self._monitor = ViewMonitor(view)
         self._stillness = StillnessMonitor()
+        self._drift = DriftProcess()
         self._shifter: CandidateShifter | None = None
         self._skipped_share = 0.0
 
@@ -84,6 +87,7 @@ class CameraDetector:
             monitor.moved_probability,
             self._latest_stillness,
             is_slow=self._skipped_share > _SLOW_SKIPPED_SHARE,
+            drift=self._drift.draw_drift(timestamp_s),
         )
 
     def draw_objects(self, observation: Observation) -> EmittedObjects:

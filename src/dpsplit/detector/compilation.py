@@ -19,7 +19,11 @@ _Function = TypeVar("_Function", bound=Callable[..., Any])
 _SOURCE_PATTERNS = (
     "detector/compilation.py",
     "detector/*_kernels.py",
+    "detector/drift.py",
     "detector/frames.py",
+    "privacy/cell_grid.py",
+    "privacy/layout.py",
+    "privacy/levels.py",
     "detector/images.py",
     "detector/replies.py",
 )

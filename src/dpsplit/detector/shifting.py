@@ -2,7 +2,7 @@
 
 Each candidate of the latest detection is a template, which is searched for in the new frame. The search returns a
 weighted mean of all displacements, and overlapping candidates share their results. No maximum, association or order is
-used, because it would turn another face into other boxes (see `privacy.emission`). No state outlasts a detection.
+used, because it would turn another face into other boxes (see `emission`). No state outlasts a detection.
 """
 
 import math

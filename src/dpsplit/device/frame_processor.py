@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from dpsplit.detector.boxes import compute_local_boxes
 from dpsplit.detector.camera_detector import CameraDetector
+from dpsplit.detector.emission import Observation
 from dpsplit.detector.frames import Boxes
 from dpsplit.detector.model import Model
 from dpsplit.detector.sampling import CameraImage
@@ -18,7 +19,7 @@ from dpsplit.device.network_pacer import NetworkPacer
 from dpsplit.device.network_selector import NetworkSelector
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.device.training_data import TrainingFrame
-from dpsplit.privacy.emission import EmittedObjects, Observation
+from dpsplit.privacy.emission import EmittedObjects
 
 _logger = logging.getLogger(__name__)
 

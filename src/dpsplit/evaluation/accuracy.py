@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 from dpsplit.common.parallel import ProgressCallback, map_in_processes
 from dpsplit.detector.boxes import compute_local_boxes, fuse_reply
 from dpsplit.detector.camera_detector import CameraDetector
+from dpsplit.detector.emission import Observation
 from dpsplit.detector.frames import Boxes
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.metrics import Accuracy, compute_accuracy
@@ -15,7 +16,6 @@ from dpsplit.detector.model import Model
 from dpsplit.detector.replies import decode_reply
 from dpsplit.evaluation.footage import TRAILING_FRAME_COUNT, Footage
 from dpsplit.evaluation.pipeline import encode_without_noise, release_observations, track_payloads
-from dpsplit.privacy.emission import Observation
 from dpsplit.tracking.head import compile_head
 
 RESULT_NAMES = (

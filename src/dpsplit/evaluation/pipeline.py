@@ -7,10 +7,10 @@ import numpy as np
 from numpy.lib.recfunctions import structured_to_unstructured
 from numpy.typing import NDArray
 
+from dpsplit.detector.emission import Observation, draw_emitted_indexes, select_cells
 from dpsplit.detector.frames import Boxes
 from dpsplit.detector.spec import ModelSpec
 from dpsplit.detector.view import CameraView
-from dpsplit.privacy.emission import Observation, draw_emitted_indexes, select_cells
 from dpsplit.privacy.layout import STATUS_INTERVAL, ReleaseLayout
 from dpsplit.privacy.levels import LEVEL_COSTS, MAX_CELL_COUNT
 from dpsplit.privacy.release import create_release, encode_payload

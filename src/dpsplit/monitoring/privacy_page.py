@@ -8,13 +8,13 @@ from typing import Any
 import jinja2
 
 from dpsplit.detector.camera_detector import CameraDetector
+from dpsplit.detector.emission import select_cells
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_RATE_HZ, FRAME_WIDTH, encode_png
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.view import CameraView
 from dpsplit.monitoring import privacy_report
 from dpsplit.privacy.accounting import format_epsilon
-from dpsplit.privacy.emission import select_cells
 from dpsplit.privacy.profiles import PROFILE_EPSILONS, get_profile
 from dpsplit.privacy.release import create_release
 from dpsplit.scenes.clips import SceneSettings, render_clip

@@ -20,10 +20,3 @@ def draw_uniforms(*shape: int) -> NDArray[np.float64]:
     """Return independent values that are uniform on a grid of 2^32 points inside the open interval (0, 1)."""
     integers = np.frombuffer(os.urandom(4 * math.prod(shape)), np.uint32)
     return (integers.reshape(shape) + 0.5) * 2.0**-32
-
-
-def draw_normals(*shape: int) -> NDArray[np.float64]:
-    """Return independent standard normal values, by the Box-Muller transform."""
-    radii, angles = draw_uniforms(2, *shape)
-    normals: NDArray[np.float64] = np.sqrt(-2 * np.log(radii)) * np.cos(2 * np.pi * angles)
-    return normals

@@ -17,6 +17,7 @@ from dpsplit.audit.canary import find_canary
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.configuration.endpoints import LOOPBACK_HOST, AccountantEndpoint
 from dpsplit.detector.camera_detector import CameraDetector
+from dpsplit.detector.emission import select_cells
 from dpsplit.detector.frames import Pixels
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import load_initial_model
@@ -24,7 +25,6 @@ from dpsplit.detector.view import CameraView
 from dpsplit.device.frames import Camera
 from dpsplit.launcher.initialization import OPERATOR_NAME
 from dpsplit.launcher.local_configuration import generate_free_ports
-from dpsplit.privacy.emission import select_cells
 from dpsplit.privacy.levels import LEVEL_COSTS
 from dpsplit.privacy.release import create_release
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT, UpdateMechanism

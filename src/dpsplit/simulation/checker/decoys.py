@@ -7,7 +7,7 @@ over the fleet.
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.privacy.emission import compute_emissions
+from dpsplit.detector.emission import compute_emissions
 from dpsplit.privacy.layout import ReleaseLayout, get_layout
 from dpsplit.simulation.checker import statistics
 from dpsplit.simulation.checker.arithmetic import compute_release_cost

@@ -3,14 +3,15 @@ import math
 import numpy as np
 import pytest
 
+from dpsplit.detector.drift import CORRELATION_TIME_S, SIDE_DEVIATIONS, DriftProcess, interpolate_drift
 from dpsplit.privacy.cell_grid import compute_sizes
-from dpsplit.privacy.drift import CORRELATION_TIME_S, SIDE_DEVIATIONS, DriftProcess, interpolate_drift
 
 
 def draw_offsets(timestamps_s, xs):
     """Return offsets by process, timestamp, position and component."""
     processes = [DriftProcess() for _ in range(2000)]
-    return np.array([[interpolate_drift(each.draw_drift(t), np.array(xs)) for t in timestamps_s] for each in processes])
+    drifts = [[process.draw_drift(timestamp_s) for timestamp_s in timestamps_s] for process in processes]
+    return np.array([[[interpolate_drift(drift, x) for x in xs] for drift in row] for row in drifts])
 
 
 @pytest.mark.parametrize("x", [0, 100, 256])

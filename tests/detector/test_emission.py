@@ -4,10 +4,11 @@ from hypothesis import given
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
+from dpsplit.detector.drift import COLUMN_COUNT
+from dpsplit.detector.emission import Observation, draw_objects, select_cells
 from dpsplit.privacy import layout
 from dpsplit.privacy.cell_grid import compute_states
-from dpsplit.privacy.drift import COLUMN_COUNT
-from dpsplit.privacy.emission import JITTER_DEVIATIONS, Observation, draw_objects, select_cells
+from dpsplit.privacy.emission import JITTER_DEVIATIONS
 from dpsplit.privacy.levels import MAX_CELL_COUNT
 
 LAYOUT = layout.get_layout((-0.7, -0.5, 0.2))
