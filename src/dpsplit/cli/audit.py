@@ -92,6 +92,7 @@ def _check_controls(attackers: dict[str, dict[str, dict[str, Any]]]) -> None:
 def audit_model(
     profile: model_options.ProfileOption = DEFAULT_PROFILE_NAME,
     model: model_options.ModelOption = None,
+    network: model_options.NetworkOption = "auto",
     video: Annotated[
         list[Path] | None, typer.Option(help="Place the informed attackers' faces and plates in this video.")
     ] = None,
@@ -119,7 +120,7 @@ def audit_model(
     as_json: JsonOption = False,
 ) -> None:
     """Attack faces and plates over 10 s appearances, at the most that the token bucket allows."""
-    loaded_graphs, loaded_model = model_options.load_detector(model, graphs)
+    loaded_graphs, loaded_model = model_options.load_detector(model, graphs, network)
     if timing:
         from dpsplit.audit.timing import TimingSettings, run_timing_audit
 
@@ -163,6 +164,7 @@ def audit_model(
         picture_path=picture,
         build_progress_callback=build_progress_printer,
     )
-    report = {"profile": profile, "seed": seed, "stride": stride, **trained, "attackers": attackers}
+    report = {"profile": profile, "network": loaded_model.network_names[0], "stride": stride, "seed": seed}
+    report |= trained | {"attackers": attackers}
     (print_json if as_json else _print_summary)(report)
     _check_controls(attackers)
