@@ -224,7 +224,6 @@ class Camera:
             handle_input=self.handle_input,
             on_session=lambda: self.move_times_s.append(fleet.now_s),
         )
-        self._performers = self.link.performers | {transitions.DeliverResult: self._record_outcome}
         self.handle_input(transitions.IncarnationOpened(1, 0))
         response = ReserveBudgetResponse(Signed(b"", b""), 0, 10**9)
         self.handle_input(transitions.GrantReceived(machine.budget.build_request(None), response, _GRANTED_TOTAL, 1e9))
@@ -243,8 +242,12 @@ class Camera:
         for action in self.machine.handle_input(event, self._fleet.now_s):
             if type(action) is transitions.PromoteStandby:
                 self._fleet.departure_counts[action.fault and action.fault.split(" for ")[0]] += 1
-            if type(action) in self._performers:
-                self._performers[type(action)](action)
+            if type(action) is transitions.SendDatagram:
+                self.link.send_datagram(action)
+            elif type(action) is transitions.DeliverResult:
+                self.outcomes.append((self._capture_times_s.popleft(), action.reason))
+            elif isinstance(action, transitions.Command):
+                self.link.perform_command(action)
         if self.machine.timer_s < self._timer_s:
             if self._timer:
                 self._timer.cancel()
@@ -265,9 +268,6 @@ class Camera:
                 index, now_s, now_s - RELEASE_WAIT_S, now_s, lambda *_: None, next_slot_s=now_s + 1 / FPS
             )
         )
-
-    def _record_outcome(self, outcome):
-        self.outcomes.append((self._capture_times_s.popleft(), outcome.reason))
 
     async def _list_edges(self, *arguments, **options):
         self._fleet.list_count += 1

@@ -30,7 +30,7 @@ def compute_grant_s(age_s: float) -> float:
 
 class Budget:
     def __init__(self, limits: SpendingLimits, *, fps: float, is_recorded: bool) -> None:
-        self.limits = limits
+        self.set_limits(limits)
         self._is_recorded = is_recorded
         # A file's `fps` has no limit, and a restore charges for an unspent grant at `MAX_FPS`.
         self._fps = min(fps, MAX_FPS)
@@ -45,6 +45,10 @@ class Budget:
         self.is_closed = False  # until an operator runs `dpsplit budget open`
         self.forfeit_grant()
 
+    def set_limits(self, limits: SpendingLimits) -> None:
+        self.limits = limits
+        self.min_cost = limits.levels[0]
+
     @property
     def unspent_grant(self) -> int:
         return self.granted_total - self.spent_total
@@ -54,17 +58,13 @@ class Budget:
         return self.unspent_grant + self.unreserved_budget
 
     @property
-    def remaining_frame_count(self) -> int:
-        return self._planned_frame_count - self.frame_count
-
-    @property
     def lease_ends_at_s(self) -> float:
         """On the monotonic clock, which stands still while the board is suspended, although the lease runs on."""
         return self._lease_ends_at_boot_s - self.get_suspended_s()
 
     @property
     def is_exhausted(self) -> bool:
-        return self.grant is not None and not self.is_closed and self.remaining_budget < self.limits.levels[0]
+        return self.grant is not None and not self.is_closed and self.remaining_budget < self.min_cost
 
     @property
     def reserved_indexes(self) -> range | None:
@@ -102,11 +102,11 @@ class Budget:
         self.grant: Signed | None = None
         self._lease_ends_at_boot_s = -math.inf
         self.granted_total = self.spent_total = self.unreserved_budget = 0
-        self.frame_count = self._planned_frame_count = self._frame_limit = 0
+        self.frame_count = self.planned_frame_count = self._frame_limit = 0
 
     def spend_cost(self, cost: int) -> int:
         """Charge `cost` to the grant, and return the run's cumulative spend."""
-        if cost > self.unspent_grant:
+        if cost > self.granted_total - self.spent_total:
             raise ValueError(f"cost {cost} exceeds the unspent grant of {self.unspent_grant}")
         self.spent_total += cost
         return self.spent_total
@@ -122,7 +122,7 @@ class Budget:
             source_id,
             frame_limit,
             spent_total=self.spent_total,
-            min_release_cost=self.limits.levels[0],
+            min_release_cost=self.min_cost,
         )
 
     def accept_grant(self, received: GrantReceived) -> bool:
@@ -131,7 +131,7 @@ class Budget:
         self._frame_limit = max(self._frame_limit, request.frame_limit)
         self._lease_ends_at_boot_s = max(self._lease_ends_at_boot_s, received.lease_ends_at_s)
         self.unreserved_budget, self.is_closed = response.unreserved_budget, response.is_closed
-        self._planned_frame_count = request.frame_count + response.remaining_frame_count
+        self.planned_frame_count = request.frame_count + response.remaining_frame_count
         # After a rotation, the same total comes with the signature of the new key.
         is_newer = received.granted_total > self.granted_total or response.grant != self.grant
         if received.granted_total < self.granted_total or not is_newer:

@@ -7,10 +7,10 @@ import logging
 import math
 import time
 from collections.abc import Awaitable, Callable, Iterator
-from typing import Any, Protocol
+from typing import Protocol
 
 from dpsplit.common.errors import ConflictError, DpsplitError, FencedError
-from dpsplit.common.events import Ready
+from dpsplit.common.events import Event, Ready
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.privacy import PrivacySettings
 from dpsplit.detector.model import Model
@@ -87,7 +87,7 @@ class Driver:
         self._timer_s = math.inf
         self._offloaded_at_s = time.monotonic()
         self._is_renewal_awaited = False
-        self._logged_reasons: set[Reason] = set()
+        self._logged_reasons: tuple[Reason, ...] = ()
         self.failure: DpsplitError | None = None
         self.machine = DeviceStateMachine(
             _describe_model(held.model, None),
@@ -129,13 +129,6 @@ class Driver:
             fetch_parent=self.models.fetch_parent,
             get_edge=lambda: self._link.edge,
         )
-        # Any other action is an event.
-        self._performers: dict[type, Callable[[Any], None]] = {
-            transitions.DeliverResult: self._deliver_result,
-            **self._link.performers,
-            transitions.ReserveBudget: lambda _: self._account.request_reservation(),
-            transitions.FollowAnnouncement: self._follow_announcement,
-        }
 
     async def run(self) -> None:
         """Keep the budget, the session and the model current, and take part in rounds, until cancelled.
@@ -189,8 +182,20 @@ class Driver:
 
     def handle_input(self, event: transitions.Input, min_time_s: float = 0.0) -> None:
         """Perform the actions of `event`. The timer only moves to earlier times, since an early expiry is harmless."""
-        for action in self.machine.handle_input(event, max(time.monotonic(), min_time_s)):
-            self._performers.get(type(action), self._runtime.on_event)(action)
+        now_s = time.monotonic()
+        for action in self.machine.handle_input(event, now_s if now_s > min_time_s else min_time_s):
+            if type(action) is transitions.SendDatagram:
+                self._link.send_datagram(action)
+            elif type(action) is transitions.DeliverResult:
+                self._deliver_result(action, now_s)
+            elif isinstance(action, Event):
+                self._runtime.on_event(action)
+            elif type(action) is transitions.ReserveBudget:
+                self._account.request_reservation()
+            elif type(action) is transitions.FollowAnnouncement:
+                self._follow_announcement(action)
+            else:
+                self._link.perform_command(action)
         timer_s = self.machine.timer_s
         if timer_s < self._timer_s:
             if self._timer is not None:
@@ -245,16 +250,16 @@ class Driver:
         self._account.observe_version(action.latest_version)
         self.trainer.observe_invitation(action.invited_round)
 
-    def _deliver_result(self, outcome: transitions.DeliverResult) -> None:
+    def _deliver_result(self, outcome: transitions.DeliverResult, now_s: float) -> None:
         self._send_message(outcome)
         reason = outcome.reason
         if reason is None:
-            self._offloaded_at_s = time.monotonic()
+            self._offloaded_at_s = now_s
             if self._logged_reasons:
-                self._logged_reasons.clear()
+                self._logged_reasons = ()
                 _logger.info("frames are offloaded again")
-        elif reason not in self._logged_reasons and time.monotonic() > self._offloaded_at_s + _LOCAL_MESSAGE_DELAY_S:
-            self._logged_reasons.add(reason)
+        elif reason not in self._logged_reasons and now_s > self._offloaded_at_s + _LOCAL_MESSAGE_DELAY_S:
+            self._logged_reasons += (reason,)
             _logger.warning("frames are not offloaded: %s", reason)
 
     async def _maintain_session(self, minimum_version: int) -> None:

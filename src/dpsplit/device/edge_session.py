@@ -15,6 +15,7 @@ from dpsplit.protocol.datagrams import (
     MAX_ROUND_TRIP_MS,
     NO_EDGE_KEY,
     REQUEST_STRUCT,
+    REQUEST_SUFFIX_STRUCT,
     STANDBY_HEARTBEAT_INTERVAL_S,
     EdgeState,
     Kind,
@@ -26,16 +27,17 @@ from dpsplit.protocol.datagrams import (
 HEARTBEAT_RETRY_S = 0.25
 # The gain of the estimators, and the timeout's multiple of the deviation, are TCP's (RFC 6298).
 _SMOOTHING_FACTOR = 1 / 8
-_DEVIATION_FACTOR = 4
+_DEVIATION_FACTOR = 4.0
 _MIN_TIMEOUT_MARGIN_S = 0.02
 # The estimates stay at most this far above their latest sample, so that they recover at once from a stall.
-_MAX_TIMEOUT_FACTOR = 3
+_MAX_TIMEOUT_FACTOR = 3.0
 _MAX_TIMEOUT_EXCESS_S = 0.15
 _MAX_ROUND_TRIP_EXCESS_S = 0.04
 # A window ends after this time, if it has this many outcomes.
-_WINDOW_DURATION_S = 1.0
+_WINDOW_DURATION_S = 0.9
 _MIN_WINDOW_OUTCOME_COUNT = 3
 _MAX_UNANSWERED_HEARTBEAT_COUNT = 32  # whose times are kept
+_pack_suffix = REQUEST_SUFFIX_STRUCT.pack
 
 
 class Window(Struct, gc=False):
@@ -73,7 +75,9 @@ class EdgeSession:
         "sent_at_s",
         "silent_since_s",
         "statement_number",
+        "timely_count",
         "timeout_s",
+        "usual_suffix",
         "window",
     )
 
@@ -100,6 +104,9 @@ class EdgeSession:
             math.inf
         )  # when the oldest overdue release or unanswered heartbeat after that one was sent
         self.window = Window(now_s + _WINDOW_DURATION_S)
+        self.timely_count = 0  # of that window, which gets it at its end
+        # The end of the latest reply's header, while a timely reply with the same bytes would change nothing else.
+        self.usual_suffix: bytes | None = None
         # What requests state. Both change only at a window's end.
         self._round_trip_ms = 0
         self._late_percent = 0
@@ -120,18 +127,16 @@ class EdgeSession:
         self.send_heartbeat(now_s)
 
     def send_release(
-        self, header: RequestHeader, release: Release, epoch: int, deadline_s: float, now_s: float
+        self, header_prefix: bytes, release: Release | None, epoch: int, deadline_s: float, now_s: float
     ) -> None:
         """The header states the time that the network's round trip leaves for the edge."""
         if type(release) is not Release:
             raise TypeError(f"only a Release may be sent, got {type(release).__name__}")
-        remaining_ms = int((deadline_s - now_s - self.round_trip_s) * 1000)
+        remaining_ms = int((deadline_s - now_s - self.round_trip_s) * 1000.0)
         if not 0 <= remaining_ms <= DEADLINE_MS:
             remaining_ms = 0 if remaining_ms < 0 else DEADLINE_MS
-        packed_header = REQUEST_STRUCT.pack(
-            *header[:6], epoch, remaining_ms, self.address_token, self._round_trip_ms, self._late_percent
-        )
-        self._actions.append(SendDatagram(packed_header + release.payload, self.number))
+        suffix = _pack_suffix(epoch, remaining_ms, self.address_token, self._round_trip_ms, self._late_percent)
+        self._actions.append(SendDatagram(header_prefix + suffix + release.payload, self.number))
         self.sent_at_s = now_s
 
     def send_heartbeat(self, now_s: float) -> int:
@@ -145,6 +150,7 @@ class EdgeSession:
         if len(self._heartbeat_times_s) < _MAX_UNANSWERED_HEARTBEAT_COUNT:
             self._heartbeat_times_s[self._heartbeat_sequence] = now_s
         self._heartbeat_sent_at_s = now_s
+        self.usual_suffix = None
         self.sent_at_s = now_s
         self.silent_since_s = min(self.silent_since_s, now_s)
         header = RequestHeader(
@@ -186,21 +192,19 @@ class EdgeSession:
         """Take the reply to a request that was sent only once in this session."""
         if sent_at_s > self.answered_request_s:
             self.answered_request_s = sent_at_s
-        response_time_s = now_s - sent_at_s
-        error_s = response_time_s - self._response_time_s
+        sample_s = now_s - sent_at_s
+        error_s = sample_s - self._response_time_s
         self._response_time_s += _SMOOTHING_FACTOR * error_s
         self._deviation_s += _SMOOTHING_FACTOR * (abs(error_s) - self._deviation_s)
         margin_s = _DEVIATION_FACTOR * self._deviation_s
-        self.timeout_s = self._response_time_s + (
-            margin_s if margin_s > _MIN_TIMEOUT_MARGIN_S else _MIN_TIMEOUT_MARGIN_S
-        )
-        if self.timeout_s > _MAX_TIMEOUT_FACTOR * response_time_s + _MAX_TIMEOUT_EXCESS_S:
-            self.timeout_s = _MAX_TIMEOUT_FACTOR * response_time_s + _MAX_TIMEOUT_EXCESS_S
+        timeout_s = self._response_time_s + (margin_s if margin_s > _MIN_TIMEOUT_MARGIN_S else _MIN_TIMEOUT_MARGIN_S)
+        max_timeout_s = _MAX_TIMEOUT_FACTOR * sample_s + _MAX_TIMEOUT_EXCESS_S
+        self.timeout_s = timeout_s if timeout_s < max_timeout_s else max_timeout_s
         if edge_latency_ms < MAX_EDGE_LATENCY_MS:
-            sample_s = response_time_s - edge_latency_ms / 1000
-            self.round_trip_s += _SMOOTHING_FACTOR * (sample_s - self.round_trip_s)
-            if self.round_trip_s > sample_s + _MAX_ROUND_TRIP_EXCESS_S:
-                self.round_trip_s = sample_s + _MAX_ROUND_TRIP_EXCESS_S
+            sample_s -= edge_latency_ms * 0.001
+            round_trip_s = self.round_trip_s + _SMOOTHING_FACTOR * (sample_s - self.round_trip_s)
+            max_round_trip_s = sample_s + _MAX_ROUND_TRIP_EXCESS_S
+            self.round_trip_s = round_trip_s if round_trip_s < max_round_trip_s else max_round_trip_s
 
     def record_ambiguous_response(self, sent_at_s: float, now_s: float) -> None:
         """The reply may answer either transmission. A longer timeout lets the next request measure (Karn's rule)."""
@@ -210,10 +214,12 @@ class EdgeSession:
     def end_window(self, now_s: float) -> Window | None:
         """Return the window if it is complete, and state its result in the following requests."""
         window = self.window
+        window.timely_count = self.timely_count
         outcome_count = window.timely_count + window.late_count + window.shed_count + window.failed_count
         if now_s < window.ends_at_s or outcome_count < _MIN_WINDOW_OUTCOME_COUNT:
             return None
         self._late_percent = 100 - 100 * window.timely_count // outcome_count
         self._round_trip_ms = min(max(1, round(self.round_trip_s * 1000)), MAX_ROUND_TRIP_MS)
         self.window = Window(now_s + _WINDOW_DURATION_S)
+        self.timely_count = 0
         return window

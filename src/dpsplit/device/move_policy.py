@@ -139,7 +139,7 @@ class MovePolicy:
             or primary.edge_state == EdgeState.STOPPING
         ):
             return State.FAULTY
-        is_refusing = self._unserved_window_count >= _MIN_UNSERVED_WINDOW_COUNT and not primary.window.timely_count
+        is_refusing = self._unserved_window_count >= _MIN_UNSERVED_WINDOW_COUNT and not primary.timely_count
         if standby and is_refusing and now_s >= self._hold_off_ends_s[State.REFUSING]:
             return State.REFUSING
         if primary.edge_state == EdgeState.SHEDDING and self._target_key is None:

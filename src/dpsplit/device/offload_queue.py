@@ -1,88 +1,61 @@
 """Slots between their release and their outcome: the timed transmission and the deadline. No I/O."""
 
-import collections
 import math
 
-from msgspec import Struct
-
 from dpsplit.device.frames import Reason
+from dpsplit.device.pending_slot import PendingSlot
 from dpsplit.device.session_pair import SessionPair
-from dpsplit.device.transitions import Action, DeliverResult
-from dpsplit.privacy.release import Release
-from dpsplit.protocol.datagrams import DEADLINE_MS, ReplyHeader, RequestHeader, Status
+from dpsplit.device.transitions import Action
+from dpsplit.protocol.datagrams import DEADLINE_MS, Status
 
 # A reply must arrive this long after the capture. The rest of the deadline is for the delivery of the result.
 REPLY_TIMEOUT_S = DEADLINE_MS / 1000 - 0.004
 _REFUSAL_REASONS = {status.value: Reason[f"REFUSED_{status.name}"] for status in Status if status is not Status.OK}
 
 
-class PendingSlot(Struct, eq=False, gc=False):
-    """A slot without a `reason` has a `header` and a `release`, which every transmission repeats."""
-
-    frame_index: int
-    incarnation: int
-    model_version: int | None
-    reason: Reason | None = None
-    header: RequestHeader | None = None
-    release: Release | None = None
-    timer_s: float = math.inf  # at first the time of the transmission; infinite once the slot has its outcome
-    deadline_s: float = 0.0  # of the reply, as the release states it to the edge
-    timeout_at_s: float = 0.0  # ends the wait for the reply
-    reply: bytes | None = None
-    is_sent: bool = False
-
-    def build_outcome(self, reason: Reason | None) -> DeliverResult:
-        sequence = self.header.sequence if self.header else None
-        cost = self.header.cost if self.header else 0
-        return DeliverResult(self.frame_index, reason, self.reply, self.incarnation, sequence, self.model_version, cost)
-
-
 class OffloadQueue:
     """Gives exactly one outcome for each slot added, in order, by its own timer if no reply arrives."""
+
+    __slots__ = ("_actions", "_sessions", "slots")
 
     def __init__(self, sessions: SessionPair, actions: list[Action]) -> None:
         self._sessions = sessions
         self._actions = actions
-        self.slots: collections.deque[PendingSlot] = collections.deque()
+        self.slots: list[PendingSlot] = []
 
     def add_slot(self, slot: PendingSlot, now_s: float) -> None:
         self.slots.append(slot)
         if slot.reason is not None:
             self._deliver_outcomes()
+        elif slot.timer_s <= now_s < slot.timeout_at_s:
+            self._send_slot(slot, now_s)
         elif slot.timer_s <= now_s:
             self.run_timers(now_s)
 
     def compute_unsent_cost(self) -> int:
-        return sum(slot.header.cost for slot in self.slots if slot.header and not slot.is_sent)
+        return sum(slot.release.cost for slot in self.slots if slot.release and not slot.is_sent)
 
     def run_timers(self, now_s: float) -> None:
         for slot in self.slots:
-            if slot.timer_s > now_s:
-                continue
-            assert slot.header is not None and slot.release is not None
-            slot.timer_s = slot.timeout_at_s
-            if not slot.is_sent:
-                slot.is_sent = True
-                self._sessions.send_release(slot.header, slot.release, slot.deadline_s, now_s)
-            if now_s >= slot.timer_s:
+            if slot.timer_s <= now_s and not slot.is_sent:
+                self._send_slot(slot, now_s)
+            if slot.timer_s <= now_s:
                 slot.reason = Reason.TIMEOUT if self._sessions.primary else Reason.EDGE_UNREACHABLE
                 slot.timer_s = math.inf
         self._deliver_outcomes()
 
-    def receive_reply(self, header: ReplyHeader, body: bytes, now_s: float) -> None:
+    def receive_reply(self, sequence: int, status: int, body: bytes, now_s: float) -> None:
         for slot in self.slots:
-            if slot.is_sent and slot.timer_s < math.inf and slot.header and slot.header.sequence == header.sequence:
-                break
-        else:
-            return
-        if header.status != Status.OK:
-            slot.reason = _REFUSAL_REASONS.get(header.status, Reason.REFUSED_MALFORMED)
-        elif now_s > slot.timeout_at_s:
-            slot.reason = Reason.TIMEOUT
-        else:
-            slot.reply = body
-        slot.timer_s = math.inf
-        self._deliver_outcomes()
+            if slot.sequence == sequence and slot.is_sent and slot.timer_s < math.inf:
+                if status:
+                    slot.reason = _REFUSAL_REASONS.get(status, Reason.REFUSED_MALFORMED)
+                elif now_s > slot.timeout_at_s:
+                    slot.reason = Reason.TIMEOUT
+                else:
+                    slot.reply = body
+                slot.timer_s = math.inf
+                self._deliver_outcomes()
+                return
 
     def flush_slots(self) -> None:
         """End an incarnation: the slots that still wait get local results, and none of its releases is sent again."""
@@ -93,7 +66,13 @@ class OffloadQueue:
                 slot.timer_s = math.inf
         self._deliver_outcomes()
 
+    def _send_slot(self, slot: PendingSlot, now_s: float) -> None:
+        slot.is_sent = True
+        slot.timer_s = slot.timeout_at_s
+        self._sessions.send_release(slot, now_s)
+
     def _deliver_outcomes(self) -> None:
-        while self.slots and self.slots[0].timer_s == math.inf:
-            slot = self.slots.popleft()
+        slots = self.slots
+        while slots and slots[0].timer_s == math.inf:
+            slot = slots.pop(0)
             self._actions.append(slot.build_outcome(slot.reason))

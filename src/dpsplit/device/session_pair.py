@@ -1,23 +1,37 @@
 """A device's primary and standby sessions: each release's transmissions, and the standby's takeover. No I/O.
 
 A release carries an epoch to one session only, so no two edges count it. Every transmission has the same payload.
-A healthy frame passes only through `send_release` and `receive_header`. All else happens in `run_timers`, which
-derives what is due from the present state, so that it may run early, late or twice.
+A healthy frame passes only through `send_release` and the first branch of `receive_reply`. The rest is in
+`run_timers`, which derives what is due from the present state, so that it may run early, late or twice.
 """
 
 import math
 import random
-
-from msgspec import Struct
 
 from dpsplit.device.budget import Budget
 from dpsplit.device.edge_session import EdgeSession
 from dpsplit.device.edge_trial import Request, State, Trial
 from dpsplit.device.move_policy import MIN_SILENCE_S, MovePolicy
 from dpsplit.device.overload_backoff import OverloadBackoff
-from dpsplit.device.transitions import Action, CloseSession, PromoteStandby, ReportStatement, SessionOpened
-from dpsplit.privacy.release import Release
-from dpsplit.protocol.datagrams import DEADLINE_MS, EdgeState, Kind, ReplyHeader, RequestHeader, Status
+from dpsplit.device.pending_slot import PendingSlot
+from dpsplit.device.transitions import (
+    Action,
+    CloseSession,
+    FollowAnnouncement,
+    PromoteStandby,
+    ReportStatement,
+    SessionOpened,
+)
+from dpsplit.protocol.datagrams import (
+    DEADLINE_MS,
+    REPLY_PREFIX_STRUCT,
+    REPLY_STRUCT,
+    STANDBY_HEARTBEAT_INTERVAL_S,
+    EdgeState,
+    Kind,
+    ReplyHeader,
+    Status,
+)
 
 MAX_TRANSMISSION_COUNT = 3
 # A session ends after this long without a reply. A device keeps releasing through a shorter stall of its link, whose
@@ -29,6 +43,7 @@ _MAX_STANDBY_SILENCE_S = 1.0
 _MIN_TIMEOUT_COUNT = 4
 _MIN_UNANSWERED_COUNT = 3
 _CHECK_INTERVAL_S = 0.5
+_STEADY_CHECK_INTERVAL_S = 1.0
 _TRIAL_CHECK_INTERVAL_S = 0.05
 # A trial without a release in this time probes with heartbeats.
 _PROBE_INTERVAL_S = 0.09
@@ -40,24 +55,14 @@ _RELEASE_KIND = Kind.RELEASE.value
 _OK_STATUS = Status.OK.value
 _STOPPED_STATUS = Status.STOPPED.value
 _SHEDDING_STATE = EdgeState.SHEDDING.value
-
-
-class _SentRelease(Struct, gc=False):
-    header: RequestHeader
-    release: Release
-    deadline_s: float
-    sent_at_s: float
-    owner: EdgeSession | None  # the session that got it first, and counts it
-    hedge: EdgeSession | None = None  # another session whose reply is awaited
-    transmission_count: int = 1
-    is_hedged: bool = False
-    is_retried: bool = False  # in the owner's session
-    is_scored: bool = False  # it is in the owner's window, or was sent too late to belong there
+_SUFFIX_SLICE = slice(REPLY_PREFIX_STRUCT.size, REPLY_STRUCT.size)
+_unpack_prefix = REPLY_PREFIX_STRUCT.unpack_from
 
 
 class SessionPair:
     __slots__ = (
         "_actions",
+        "_announcement",
         "_budget",
         "_check_at_s",
         "_epoch",
@@ -65,6 +70,7 @@ class SessionPair:
         "_overdue",
         "_pending",
         "_policy",
+        "_trial",
         "backoff",
         "is_stopped",
         "primary",
@@ -76,21 +82,23 @@ class SessionPair:
         self._budget = budget
         self._actions = actions
         self._policy = MovePolicy(actions, rank=random.random())
+        self._trial: Trial | None = None  # the policy's
+        self._announcement = FollowAnnouncement(0, 0)
         self.primary: EdgeSession | None = None
         self.standby: EdgeSession | None = None
         self._epoch = 0
-        # The releases that their owner has not answered, by sequence: before the session's timeout, and after it.
-        self._pending: dict[int, _SentRelease] = {}
-        self._overdue: dict[int, _SentRelease] = {}
+        # The releases that their owner has not answered, in order: before the session's timeout, and after it.
+        self._pending: list[PendingSlot] = []
+        self._overdue: list[PendingSlot] = []
         self._hedge_credit = _MAX_HEDGE_CREDIT
         self._check_at_s = math.inf
         self.timer_s = math.inf  # when `run_timers` is next due
         self.is_stopped = False
-        self.backoff = OverloadBackoff()  # of the primary's edge
+        self.backoff: OverloadBackoff | None = None  # once the primary's edge has refused a release
 
     @property
     def state(self) -> State:
-        return self._policy.trial.state if self._policy.trial else State.STEADY
+        return self._trial.state if self._trial else State.STEADY
 
     def open_session(self, opened: SessionOpened, now_s: float) -> None:
         session = EdgeSession(opened, self._budget, self._actions, now_s)
@@ -111,6 +119,7 @@ class SessionPair:
             else:
                 self._policy.change_primary(self.primary, now_s)
                 self.primary = None
+                self._trial = None
         self.run_timers(now_s)
 
     def leave_edge(self, fault: str, now_s: float) -> None:
@@ -127,62 +136,76 @@ class SessionPair:
     def present_grant(self, now_s: float) -> None:
         for session in filter(None, (self.primary, self.standby)):
             session.send_heartbeat(now_s)
+        self.run_timers(now_s)
 
-    def send_release(self, header: RequestHeader, release: Release, deadline_s: float, now_s: float) -> None:
-        """Without a session, the release waits for one until `deadline_s`."""
+    def send_release(self, slot: PendingSlot, now_s: float) -> None:
+        """Without a session, the release waits for one until its deadline."""
+        self._pending.append(slot)
+        slot.sent_at_s = now_s
         primary = self.primary
-        sent = self._pending[header[1]] = _SentRelease(header, release, deadline_s, now_s, primary)
         if primary is None:
-            sent.transmission_count = 0
             return
-        primary.send_release(header, release, primary.epoch, deadline_s, now_s)
-        if now_s >= deadline_s:
-            sent.is_scored = True
-        if now_s + primary.timeout_s < self.timer_s:
-            self.timer_s = now_s + primary.timeout_s
-        if self._policy.trial:
-            self._probe_with_release(self._policy.trial, sent, now_s)
+        slot.owner = primary
+        slot.transmission_count = 1
+        slot.is_scored = now_s >= slot.deadline_s
+        primary.send_release(slot.header_prefix, slot.release, primary.epoch, slot.deadline_s, now_s)
+        overdue_at_s = now_s + primary.timeout_s
+        if overdue_at_s < self.timer_s:
+            self.timer_s = overdue_at_s
+        if self._trial:
+            self._probe_with_release(self._trial, slot, now_s)
 
-    def receive_header(self, number: int, header: ReplyHeader, now_s: float) -> bool:
-        """Return whether the reply decides a release's outcome. A refusal does not while another edge may serve it."""
+    def receive_reply(self, number: int, plaintext: bytes, now_s: float) -> tuple[int, int] | None:
+        """Return a release's sequence and status, if the reply decides its outcome.
+
+        A refusal does not while another edge may serve the release.
+        """
+        kind, sequence, status, edge_latency_ms = _unpack_prefix(plaintext)
         primary = self.primary
-        sent = self._pending.get(header.sequence)
-        if (
-            sent is None
-            or primary is None
-            or sent.owner is not primary
-            or number != primary.number
-            or header.kind != _RELEASE_KIND
-            or header.status != _OK_STATUS
-            or header.edge_state >= _SHEDDING_STATE
-            or now_s > sent.deadline_s
-            or sent.is_retried
-            or self._policy.trial
-        ):
-            return self._receive_unusual_header(number, header, now_s)
-        del self._pending[header.sequence]
-        primary.record_response(sent.sent_at_s, header.edge_latency_ms, now_s)
-        primary.receive_header(header, now_s)
-        primary.window.timely_count += 1
-        self.is_stopped = False
-        self._update_timer(primary)
-        return True
+        pending = self._pending
+        if pending and primary and primary.usual_suffix and kind == _RELEASE_KIND and status == _OK_STATUS:
+            slot = pending[0]
+            if (
+                slot.sequence == sequence
+                and slot.owner is primary
+                and number == primary.number
+                and now_s <= slot.deadline_s
+                and slot.transmission_count == 1
+                and plaintext[_SUFFIX_SLICE] == primary.usual_suffix
+            ):
+                del pending[0]
+                primary.record_response(slot.sent_at_s, edge_latency_ms, now_s)
+                primary.timely_count += 1
+                self._update_timer(primary)
+                return sequence, status
+        header = ReplyHeader._make(REPLY_STRUCT.unpack_from(plaintext))
+        is_decided = self._receive_header(number, header, now_s)
+        if primary and primary is self.primary and number == primary.number:
+            is_usual = status == _OK_STATUS and header.edge_state < _SHEDDING_STATE and not self._trial
+            is_usual = is_usual and not primary.unanswered_heartbeat_count and primary.silent_since_s == math.inf
+            primary.usual_suffix = plaintext[_SUFFIX_SLICE] if is_usual else None
+        return (sequence, status) if is_decided else None
 
-    def _receive_unusual_header(self, number: int, header: ReplyHeader, now_s: float) -> bool:
+    def _receive_header(self, number: int, header: ReplyHeader, now_s: float) -> bool:
         session = next((item for item in (self.primary, self.standby) if item and item.number == number), None)
         if session:
             session.receive_header(header, now_s)
         if session and session is self.primary:
             self.is_stopped = header.status == _STOPPED_STATUS
+            announcement = FollowAnnouncement(header.latest_version, header.invited_round)
+            if announcement != self._announcement:
+                self._announcement = announcement
+                self._actions.append(announcement)
             if header.status == Status.OVERLOADED:
+                self.backoff = self.backoff or OverloadBackoff()
                 self.backoff.observe_refusal(now_s)
         is_release = header.kind == _RELEASE_KIND
         if is_release and session and header.status == Status.UNVERIFIED_ADDRESS:
-            sent = self._pending.get(header.sequence) or self._overdue.get(header.sequence)
-            if sent and self._transmit_again(sent, session, now_s):  # with the token of this reply
+            slot = self._find_release(header.sequence)
+            if slot and self._transmit_again(slot, session, now_s):  # with the token of this reply
                 return False
         is_decided = is_release and self._settle_release(number, header, now_s)
-        trial = self._policy.trial
+        trial = self._trial
         if trial:
             is_served = header.status in (_OK_STATUS, _STOPPED_STATUS)
             if session and session is self.standby:
@@ -195,32 +218,34 @@ class SessionPair:
             self._update_timer(self.primary)
         return is_decided
 
+    def _find_release(self, sequence: int) -> PendingSlot | None:
+        return next((slot for slot in (*self._pending, *self._overdue) if slot.sequence == sequence), None)
+
     def _settle_release(self, number: int, header: ReplyHeader, now_s: float) -> bool:
         is_served = header.status == _OK_STATUS
-        releases = self._pending if header.sequence in self._pending else self._overdue
-        sent = releases.get(header.sequence)
-        if sent is None or sent.owner is None:
+        slot = self._find_release(header.sequence)
+        if slot is None or slot.owner is None:
             return True
-        if sent.owner.number != number:
-            if sent.hedge and sent.hedge.number == number and not is_served:
-                sent.hedge = None
+        if slot.owner.number != number:
+            if slot.hedge and slot.hedge.number == number and not is_served:
+                slot.hedge = None
             return is_served
-        del releases[header.sequence]
-        owner = sent.owner
-        if sent.is_retried:
-            owner.record_ambiguous_response(sent.sent_at_s, now_s)
+        (self._pending if slot in self._pending else self._overdue).remove(slot)
+        owner = slot.owner
+        if slot.is_retried:
+            owner.record_ambiguous_response(slot.sent_at_s, now_s)
         else:
-            owner.record_response(sent.sent_at_s, header.edge_latency_ms, now_s)
-        if is_served and now_s > sent.deadline_s:
+            owner.record_response(slot.sent_at_s, header.edge_latency_ms, now_s)
+        if is_served and now_s > slot.deadline_s:
             owner.window.late_count += 1
-            owner.window.failed_count -= sent.is_scored and owner.window.failed_count > 0
+            owner.window.failed_count -= slot.is_scored and owner.window.failed_count > 0
         elif is_served:
-            owner.window.timely_count += 1
+            owner.timely_count += 1
         elif header.status in (Status.OVERLOADED, Status.DEADLINE):
             owner.window.shed_count += 1
-        elif not sent.is_scored:
+        elif not slot.is_scored:
             owner.window.failed_count += 1
-        return is_served or sent.hedge is None
+        return is_served or slot.hedge is None
 
     def run_timers(self, now_s: float) -> None:
         primary = self.primary
@@ -241,6 +266,9 @@ class SessionPair:
             self._hedge_credit = min(self._hedge_credit + _HEDGE_FRACTION * window.timely_count, _MAX_HEDGE_CREDIT)
             self._actions.append(ReportStatement(primary.statement_number))
         trial = self._policy.update_trial(primary, self.standby, now_s)
+        self._trial = trial
+        if trial or primary.silent_since_s < math.inf:
+            primary.usual_suffix = None
         if self.standby and self._policy.should_promote(primary, now_s):
             self._promote_standby(self._policy.describe_departure(primary, now_s), now_s)
             self.run_timers(now_s)
@@ -251,35 +279,42 @@ class SessionPair:
             primary.send_due_heartbeat(now_s)
         if self.standby:
             self.standby.send_due_heartbeat(now_s)
-        self._check_at_s = now_s + (_TRIAL_CHECK_INTERVAL_S if trial else _CHECK_INTERVAL_S)
+        self._check_at_s = now_s + (_TRIAL_CHECK_INTERVAL_S if trial else self._choose_check_interval_s(primary, now_s))
         if primary.silent_since_s < math.inf and not trial:
             self._check_at_s = min(self._check_at_s, primary.silent_since_s + max(primary.timeout_s, MIN_SILENCE_S))
         self._update_timer(primary)
 
+    def _choose_check_interval_s(self, primary: EdgeSession, now_s: float) -> float:
+        """While releases flow and the standby is idle, only the windows need a check."""
+        standby = self.standby
+        if not primary.usual_suffix or now_s > primary.sent_at_s + _CHECK_INTERVAL_S / 2:
+            return _CHECK_INTERVAL_S
+        if standby is None:
+            return _STEADY_CHECK_INTERVAL_S
+        is_idle = now_s + _CHECK_INTERVAL_S < standby.sent_at_s + STANDBY_HEARTBEAT_INTERVAL_S
+        return _STEADY_CHECK_INTERVAL_S if is_idle and standby.silent_since_s == math.inf else _CHECK_INTERVAL_S
+
     def _update_timer(self, primary: EdgeSession) -> None:
         self.timer_s = self._check_at_s
-        for sent in self._pending.values():
-            if sent.sent_at_s + primary.timeout_s < self.timer_s:
-                self.timer_s = sent.sent_at_s + primary.timeout_s
-            break
+        if self._pending:
+            self.timer_s = min(self._check_at_s, self._pending[0].sent_at_s + primary.timeout_s)
 
     def _expire_releases(self, primary: EdgeSession, now_s: float) -> None:
         """Retry each overdue release that can still be on time. Keep the others for a late reply's round trip."""
-        for sequence, sent in list(self._pending.items()):
-            if now_s < sent.sent_at_s + primary.timeout_s:
-                break
-            self._overdue[sequence] = self._pending.pop(sequence)
-            if sent.owner is primary:
-                if sent.sent_at_s > primary.answered_request_s:
-                    primary.silent_since_s = min(primary.silent_since_s, sent.sent_at_s)
-                if sent.transmission_count == 1 and now_s + primary.round_trip_s < sent.deadline_s:
-                    self._transmit_again(sent, primary, now_s)
-        for sequence, sent in list(self._overdue.items()):
-            if sent.owner is primary and not sent.is_scored and now_s > sent.deadline_s:
-                sent.is_scored = True
+        while self._pending and now_s >= self._pending[0].sent_at_s + primary.timeout_s:
+            slot = self._pending.pop(0)
+            self._overdue.append(slot)
+            if slot.owner is primary:
+                if slot.sent_at_s > primary.answered_request_s:
+                    primary.silent_since_s = min(primary.silent_since_s, slot.sent_at_s)
+                if slot.transmission_count == 1 and now_s + primary.round_trip_s < slot.deadline_s:
+                    self._transmit_again(slot, primary, now_s)
+        for slot in self._overdue.copy():
+            if slot.owner is primary and not slot.is_scored and now_s > slot.deadline_s:
+                slot.is_scored = True
                 primary.window.failed_count += 1
-            if now_s > sent.sent_at_s + max(MAX_SILENCE_S, _MIN_TIMEOUT_COUNT * primary.timeout_s):
-                del self._overdue[sequence]
+            if now_s > slot.sent_at_s + max(MAX_SILENCE_S, _MIN_TIMEOUT_COUNT * primary.timeout_s):
+                self._overdue.remove(slot)
 
     def _find_silent_session(self, primary: EdgeSession, now_s: float) -> EdgeSession | None:
         for session in (self.standby, primary):
@@ -295,8 +330,8 @@ class SessionPair:
         if not self._policy.can_probe(standby, now_s):
             return
         if trial.state is State.SILENT:
-            for sent in self._list_rescuable_releases(standby, now_s):
-                self._probe_with_release(trial, sent, now_s)
+            for slot in self._list_rescuable_releases(standby, now_s):
+                self._probe_with_release(trial, slot, now_s)
         is_probe_due = now_s >= trial.probed_at_s + _PROBE_INTERVAL_S or (trial.rules.is_urgent and not trial.cost_s)
         if is_probe_due and not trial.rules.needs_releases and standby.silent_since_s == math.inf:
             trial.add_probe(
@@ -307,7 +342,7 @@ class SessionPair:
                 now_s=now_s,
             )
 
-    def _probe_with_release(self, trial: Trial, sent: _SentRelease, now_s: float) -> None:
+    def _probe_with_release(self, trial: Trial, slot: PendingSlot, now_s: float) -> None:
         primary = self.primary
         standby = self.standby
         if primary is None or standby is None or not self._policy.can_probe(standby, now_s):
@@ -316,42 +351,42 @@ class SessionPair:
             if self._hedge_credit < 1:
                 return
             self._hedge_credit -= 1
-        if trial.score >= trial.rules.min_hedged_score and self._transmit_again(sent, standby, now_s):
+        if trial.score >= trial.rules.min_hedged_score and self._transmit_again(slot, standby, now_s):
             standby.silent_since_s = min(standby.silent_since_s, now_s)
-            standby_request = Request(standby.number, True, sent.header.sequence)
+            standby_request = Request(standby.number, True, slot.sequence)
         else:
             standby_request = Request(standby.number, False, standby.send_heartbeat(now_s))
         trial.add_probe(
-            Request(primary.number, True, sent.header.sequence),
+            Request(primary.number, True, slot.sequence),
             standby_request,
-            deadline_s=sent.deadline_s,
+            deadline_s=slot.deadline_s,
             timeout_s=max(primary.timeout_s, standby.timeout_s),
             now_s=now_s,
         )
 
-    def _list_rescuable_releases(self, session: EdgeSession, now_s: float) -> list[_SentRelease]:
+    def _list_rescuable_releases(self, session: EdgeSession, now_s: float) -> list[PendingSlot]:
         """Return the unanswered releases that `session` has not received, and could still serve on time."""
         return [
-            sent
-            for sent in (*self._overdue.values(), *self._pending.values())
-            if now_s + session.round_trip_s < sent.deadline_s and sent.transmission_count < MAX_TRANSMISSION_COUNT
-            if not sent.is_hedged and sent.owner is not session
+            slot
+            for slot in (*self._overdue, *self._pending)
+            if now_s + session.round_trip_s < slot.deadline_s and slot.transmission_count < MAX_TRANSMISSION_COUNT
+            if not slot.is_hedged and slot.owner is not session
         ]
 
-    def _transmit_again(self, sent: _SentRelease, session: EdgeSession, now_s: float) -> bool:
-        if sent.transmission_count == MAX_TRANSMISSION_COUNT:
+    def _transmit_again(self, slot: PendingSlot, session: EdgeSession, now_s: float) -> bool:
+        if slot.transmission_count == MAX_TRANSMISSION_COUNT:
             return False
-        sent.transmission_count += 1
-        if sent.owner is None:
-            sent.owner = session
-            sent.sent_at_s = now_s
-        elif sent.owner is session:
-            sent.is_retried = True
+        slot.transmission_count += 1
+        if slot.owner is None:
+            slot.owner = session
+            slot.sent_at_s = now_s
+        elif slot.owner is session:
+            slot.is_retried = True
         else:
-            sent.hedge = session
-            sent.is_hedged = True
-        epoch = session.epoch if sent.owner is session else 0
-        session.send_release(sent.header, sent.release, epoch, sent.deadline_s, now_s)
+            slot.hedge = session
+            slot.is_hedged = True
+        epoch = session.epoch if slot.owner is session else 0
+        session.send_release(slot.header_prefix, slot.release, epoch, slot.deadline_s, now_s)
         return True
 
     def _promote_standby(self, fault: str | None, now_s: float) -> None:
@@ -364,8 +399,9 @@ class SessionPair:
     def _replace_primary(self, session: EdgeSession, now_s: float) -> None:
         self._policy.change_primary(self.primary, now_s)
         self.primary = session
-        self.backoff = OverloadBackoff()
+        self.backoff = None
+        self._trial = None
         self._epoch += 1
         session.start_epoch(self._epoch, now_s)
-        for sent in self._list_rescuable_releases(session, now_s):
-            self._transmit_again(sent, session, now_s)
+        for slot in self._list_rescuable_releases(session, now_s):
+            self._transmit_again(slot, session, now_s)

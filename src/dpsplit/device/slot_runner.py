@@ -226,7 +226,7 @@ class SlotRunner:
         self.driver.handle_input(due, now_s)
         self._held_outcomes = None
         pending = self._machine.latest_slot
-        if pending.header and pending.release and can_carry_request(pending.header.sequence):
+        if pending.release and can_carry_request(pending.sequence):
             status = self._requests.observe_statuses(pending.release.statuses)
             if status is not None:
                 schedule.apply_request(status)

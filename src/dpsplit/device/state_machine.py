@@ -12,7 +12,8 @@ from dpsplit.device import transitions
 from dpsplit.device.budget import Budget
 from dpsplit.device.events import CostChosen, ReleaseCreated, ScoresObserved, StatusObserved
 from dpsplit.device.frames import Reason
-from dpsplit.device.offload_queue import REPLY_TIMEOUT_S, OffloadQueue, PendingSlot
+from dpsplit.device.offload_queue import REPLY_TIMEOUT_S, OffloadQueue
+from dpsplit.device.pending_slot import PendingSlot
 from dpsplit.device.session_pair import SessionPair
 from dpsplit.device.transitions import DatagramReceived, SlotDue, TimerExpired
 from dpsplit.privacy.controller import NoiseController
@@ -22,31 +23,57 @@ from dpsplit.privacy.spending import SpendingLimits, TokenBucket
 from dpsplit.protocol.datagrams import (
     NO_VIDEO_REASON,
     REPLY_STRUCT,
+    REQUEST_PREFIX_STRUCT,
     TIMESTAMP_MODULUS,
     Kind,
-    ReplyHeader,
-    RequestHeader,
-    Status,
     get_digest_prefix,
 )
 
 MAX_SLOT_DELAY_S = 0.135  # a slot whose release would leave this much too late has none
 _MIN_IDLE_DURATION_S = 2.0  # and at least three frames
 _IDLE_REPORT_INTERVAL_S = 2.0
-_RESERVE_CHECK_INTERVAL_S = 0.5
+_RESERVE_CHECK_INTERVAL_S = 2.0  # a live source's reserve lasts for at least 10 s
 _MAX_TIMER_DELAY_S = 0.5  # if an announced slot does not come
+_RELEASE_KIND = Kind.RELEASE.value
+_REPLY_HEADER_BYTES = REPLY_STRUCT.size
+_pack_prefix = REQUEST_PREFIX_STRUCT.pack
 
 
 class DeviceStateMachine:
     """After each input, the driver performs the actions in order, and gives `TimerExpired` at `timer_s`."""
 
+    __slots__ = (
+        "_actions",
+        "_bucket",
+        "_controller",
+        "_digest_prefix",
+        "_first_capture_s",
+        "_frame_index",
+        "_idle_reason",
+        "_idle_reported_at_s",
+        "_is_open",
+        "_is_recorded",
+        "_is_refused",
+        "_max_gap_s",
+        "_next_slot_s",
+        "_now_s",
+        "_queue",
+        "_released_at_s",
+        "_reply_sequence",
+        "_reserve_check_interval",
+        "_sequence",
+        "_slot_at_s",
+        "_timestamp_s",
+        "budget",
+        "latest_slot",
+        "model",
+        "reports_controller_calls",
+        "sessions",
+        "training_times_s",
+    )
+
     def __init__(
-        self,
-        model: transitions.ModelLoaded,
-        limits: SpendingLimits,
-        *,
-        is_recorded: bool,
-        now_s: float,
+        self, model: transitions.ModelLoaded, limits: SpendingLimits, *, is_recorded: bool, now_s: float
     ) -> None:
         self._actions: list[transitions.Action] = []
         self.budget = Budget(limits, fps=limits.fps, is_recorded=is_recorded)
@@ -56,23 +83,26 @@ class DeviceStateMachine:
         self._bucket = TokenBucket(limits)
         self._controller = NoiseController(limits)
         self.model = model
+        self._digest_prefix = get_digest_prefix(model.digest)
+        self._is_recorded = is_recorded
+        self._is_open = False
+        self._is_refused = False
         self._now_s = now_s
         self._first_capture_s = -math.inf if is_recorded else now_s  # an earlier run may have released older frames
-        self._is_open = self._is_refused = False
-        self._slot_count = self._sequence = 0
         self._frame_index = -1
         self._timestamp_s = 0.0
-        self._announcement = (0, 0)
-        self._max_gap_s = max(_MIN_IDLE_DURATION_S, 3 / limits.fps)
+        self._sequence = 0
         self._reply_sequence = 0
-        self.reports_controller_calls = True  # as `CostChosen` and `ScoresObserved`
-        self._is_recorded = is_recorded
         self._reserve_check_interval = math.ceil(_RESERVE_CHECK_INTERVAL_S * limits.fps)
+        self._max_gap_s = max(_MIN_IDLE_DURATION_S, 3 / limits.fps)
+        self._slot_at_s = now_s
+        self._next_slot_s = -math.inf
+        self._released_at_s = now_s
+        self._idle_reported_at_s = now_s
+        self._idle_reason = Reason.STARTING
+        self.reports_controller_calls = True  # as `CostChosen` and `ScoresObserved`
         self.latest_slot = PendingSlot(-1, 0, None)
         self.training_times_s: list[float] = []  # the earliest time of each frame that the trainer still needs
-        self._slot_at_s = self._released_at_s = self._idle_reported_at_s = now_s
-        self._idle_reason = Reason.STARTING
-        self._next_slot_s = -math.inf
 
     @property
     def timer_s(self) -> float:
@@ -81,7 +111,8 @@ class DeviceStateMachine:
             if slot.timer_s < timer_s:
                 timer_s = slot.timer_s
         if self._now_s < self._next_slot_s <= timer_s:  # that slot runs the timers, so this one is only a fallback
-            return max(timer_s, self._next_slot_s + _MAX_TIMER_DELAY_S)
+            fallback_s = self._next_slot_s + _MAX_TIMER_DELAY_S
+            return timer_s if timer_s > fallback_s else fallback_s
         return timer_s
 
     @property
@@ -106,7 +137,8 @@ class DeviceStateMachine:
         return actions
 
     def _run_timers(self, now_s: float) -> None:
-        self._queue.run_timers(now_s)
+        if self._queue.slots:
+            self._queue.run_timers(now_s)
         if self.sessions.timer_s <= now_s:
             self.sessions.run_timers(now_s)
             self._report_idle_reason()
@@ -132,6 +164,7 @@ class DeviceStateMachine:
                     self.sessions.present_grant(now_s)
             case transitions.ModelLoaded():
                 self.model = event
+                self._digest_prefix = get_digest_prefix(event.digest)
             case transitions.FrameExpected():
                 self.budget.next_frame_index = event.frame_index
                 if self.budget.needs_frame_limit:
@@ -139,7 +172,9 @@ class DeviceStateMachine:
 
     def lower_limits(self, limits: SpendingLimits) -> None:
         """Call this while no incarnation is open."""
-        self.budget.limits, self._bucket, self._controller = limits, TokenBucket(limits), NoiseController(limits)
+        self.budget.set_limits(limits)
+        self._bucket = TokenBucket(limits)
+        self._controller = NoiseController(limits)
 
     def suspend_video_timeout(self) -> None:
         """Report no missing video before the next slot. A simulation starts its cameras long after its devices."""
@@ -147,8 +182,8 @@ class DeviceStateMachine:
 
     def find_local_reason(self, frame_index: int) -> Reason | None:
         """Return what prevents the frame's release at present, apart from the rate limits."""
-        budget, reserved_indexes = self.budget, self.budget.reserved_indexes
-        is_grant_spent = budget.unspent_grant < budget.limits.levels[0]
+        budget = self.budget
+        is_grant_spent = budget.granted_total - budget.spent_total < budget.min_cost
         if self._is_refused or self.sessions.is_stopped:
             return Reason.OFFLOADING_STOPPED
         if budget.is_closed:
@@ -159,7 +194,7 @@ class DeviceStateMachine:
             return Reason.STARTING
         if frame_index < budget.first_frame_index:
             return Reason.REPEATED_FRAME
-        is_reserved = reserved_indexes is None or frame_index in reserved_indexes
+        is_reserved = not self._is_recorded or frame_index in (budget.reserved_indexes or ())
         if is_grant_spent or not is_reserved or self._now_s >= budget.lease_ends_at_s:
             return Reason.BUDGET_UNAVAILABLE
         return None if self.sessions.primary else Reason.EDGE_UNREACHABLE
@@ -170,25 +205,25 @@ class DeviceStateMachine:
         self._queue.flush_slots()
 
     def _start_slot(self, due: SlotDue) -> None:
-        self._slot_count += 1
-        self._slot_at_s = now_s = self._now_s
+        now_s = self._now_s
+        self._slot_at_s = now_s
         self._next_slot_s = due.next_slot_s
         if self._queue.slots or self.sessions.timer_s <= now_s:
             self._run_timers(now_s)
         if due.timestamp_s > self._timestamp_s:
             self._timestamp_s = due.timestamp_s
         budget = self.budget
-        cost, reason = self._choose_cost(due)
-        self.latest_slot = slot = PendingSlot(due.frame_index, budget.incarnation, self.model.version, reason)
-        if reason is None:
+        slot = PendingSlot(due.frame_index, budget.incarnation, self.model.version)
+        self.latest_slot = slot
+        cost = self._choose_cost(due)
+        if isinstance(cost, int):
             self._create_release(slot, due, cost)
         else:
-            self._idle_reason = reason
+            slot.reason = cost
+            self._idle_reason = cost
         self._queue.add_slot(slot, now_s)
-        # A live source's reserve lasts for at least 10 s, so it need not be computed for every frame.
-        if (
-            reason or self._is_recorded or self._slot_count % self._reserve_check_interval == 0
-        ) and budget.needs_reservation:
+        is_check_due = slot.sequence % self._reserve_check_interval == 0  # also true for a slot without a release
+        if (is_check_due or self._is_recorded) and budget.needs_reservation:
             self._actions.append(transitions.ReserveBudget())
         if self.training_times_s and self.training_times_s[0] <= now_s:
             del self.training_times_s[0]
@@ -198,16 +233,20 @@ class DeviceStateMachine:
         assert model.version is not None
         self._bucket.spend_tokens(cost)
         cumulative_spend = self.budget.spend_cost(cost)
-        self._sequence = sequence = self._sequence + 1
+        sequence = self._sequence + 1
+        self._sequence = sequence
         self._released_at_s = self._now_s
-        timestamp_ms = round((due.timestamp_s + due.clock_offset_s) * 1000) % TIMESTAMP_MODULUS
-        digest_prefix = get_digest_prefix(model.digest)
-        slot.header = RequestHeader(Kind.RELEASE, sequence, digest_prefix, cost, cumulative_spend, timestamp_ms)
+        timestamp_ms = round((due.timestamp_s + due.clock_offset_s) * 1000.0) % TIMESTAMP_MODULUS
+        slot.sequence = sequence
+        slot.header_prefix = _pack_prefix(
+            _RELEASE_KIND, sequence, self._digest_prefix, cost, cumulative_spend, timestamp_ms
+        )
         slot.timer_s = due.send_at_s
         slot.deadline_s = due.captured_at_s + REPLY_TIMEOUT_S
-        slot.timeout_at_s = slot.deadline_s + due.grace_s
+        slot.timeout_at_s = slot.deadline_s + due.grace_s if due.grace_s else slot.deadline_s
         clean_cells = due.get_cells(sequence, cost)
-        slot.release = release = create_release(clean_cells, cost=cost, layout=model.layout)
+        release = create_release(clean_cells, cost=cost, layout=model.layout)
+        slot.release = release
         self._actions.append(
             ReleaseCreated(
                 due.frame_index,
@@ -222,54 +261,59 @@ class DeviceStateMachine:
             )
         )
         if sequence % STATUS_INTERVAL == 0:
-            statuses = model.layout.read_status(release.payload)
+            statuses = model.layout.read_status(release.payload) if release.statuses else ()
             self._controller.observe_status(statuses=statuses)
             self._actions.append(StatusObserved(statuses, sequence))
 
-    def _choose_cost(self, frame: SlotDue) -> tuple[int, Reason | None]:
-        """Return the frame's cost, or 0 and the reason why it has no release."""
-        budget, now_s = self.budget, self._now_s
-        if frame.frame_index <= self._frame_index or frame.captured_at_s < self._first_capture_s:
-            return 0, Reason.REPEATED_FRAME
-        self._frame_index = budget.next_frame_index = frame.frame_index
-        reason = self.find_local_reason(frame.frame_index)
-        if reason and (indexes := budget.reserved_indexes) is not None and frame.frame_index not in indexes:
-            return 0, reason  # An earlier run may have spent this frame's tokens.
-        max_bucket_cost = self._bucket.add_frame(self._timestamp_s)
-        remaining_frame_count = budget.remaining_frame_count
+    def _choose_cost(self, due: SlotDue) -> int | Reason:
+        """Return the slot's cost, or the reason why it has no release."""
+        budget = self.budget
+        frame_index = due.frame_index
+        if frame_index <= self._frame_index or due.captured_at_s < self._first_capture_s:
+            return Reason.REPEATED_FRAME
+        self._frame_index = frame_index
+        budget.next_frame_index = frame_index
+        reason = self.find_local_reason(frame_index)
+        if reason and self._is_recorded and frame_index not in (budget.reserved_indexes or ()):
+            return reason  # An earlier run may have spent this frame's tokens.
+        max_cost = self._bucket.add_frame(self._timestamp_s)
+        remaining_frame_count = budget.planned_frame_count - budget.frame_count
         budget.frame_count += 1
         if reason is not None:
-            return 0, reason
-        if now_s > frame.send_at_s + MAX_SLOT_DELAY_S:
-            return 0, Reason.DEVICE_OVERLOADED
-        if not self.sessions.backoff.admit_frame(now_s):
-            return 0, Reason.EDGE_OVERLOADED
-        max_cost, remaining_budget = min(max_bucket_cost, budget.unspent_grant), budget.remaining_budget
+            return reason
+        if self._now_s > due.send_at_s + MAX_SLOT_DELAY_S:
+            return Reason.DEVICE_OVERLOADED
+        backoff = self.sessions.backoff
+        if backoff and not backoff.admit_frame(self._now_s):
+            return Reason.EDGE_OVERLOADED
+        unspent_grant = budget.granted_total - budget.spent_total
+        if unspent_grant < max_cost:
+            max_cost = unspent_grant
+        remaining_budget = unspent_grant + budget.unreserved_budget
         cost = self._controller.choose_cost(
             max_cost=max_cost, remaining_budget=remaining_budget, remaining_frame_count=remaining_frame_count
         )
         if self.reports_controller_calls:
             arguments = {"max_cost": max_cost, "remaining_budget": remaining_budget}
             self._actions.append(CostChosen(arguments | {"remaining_frame_count": remaining_frame_count}, cost))
-        return cost, None if cost else Reason.RATE_LIMITED
+        return cost or Reason.RATE_LIMITED
 
     def _receive_datagram(self, datagram: DatagramReceived) -> None:
-        if len(datagram.plaintext) < REPLY_STRUCT.size:
+        plaintext = datagram.plaintext
+        if len(plaintext) < _REPLY_HEADER_BYTES:
             return
-        header = ReplyHeader._make(REPLY_STRUCT.unpack_from(datagram.plaintext))
-        primary, announcement = self.sessions.primary, (header.latest_version, header.invited_round)
-        if primary and primary.number == datagram.session_number and announcement != self._announcement:
-            self._announcement = announcement
-            self._actions.append(transitions.FollowAnnouncement(*announcement))
-        if not self.sessions.receive_header(datagram.session_number, header, self._now_s):
+        answer = self.sessions.receive_reply(datagram.session_number, plaintext, self._now_s)
+        if answer is None:
             return
-        body = datagram.plaintext[REPLY_STRUCT.size :]
-        if header.status == Status.OK and self._reply_sequence < header.sequence <= self._sequence:
-            self._reply_sequence = header.sequence
-            self._controller.observe_scores(object_score=(score := get_activity(body)))
+        sequence, status = answer
+        body = plaintext[_REPLY_HEADER_BYTES:]
+        if not status and self._reply_sequence < sequence <= self._sequence:
+            self._reply_sequence = sequence
+            object_score = get_activity(body)
+            self._controller.observe_scores(object_score=object_score)
             if self.reports_controller_calls:
-                self._actions.append(ScoresObserved({"object_score": score}, header.sequence))
-        self._queue.receive_reply(header, body, self._now_s)
+                self._actions.append(ScoresObserved({"object_score": object_score}, sequence))
+        self._queue.receive_reply(sequence, status, body, self._now_s)
 
     def _report_idle_reason(self) -> None:
         now_s = self._now_s

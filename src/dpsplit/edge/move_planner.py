@@ -34,6 +34,8 @@ RETURN_INTERVAL_S = 20.0
 _MAX_RETURN_FRACTION = 0.2
 # The length of the table from which a worker's sessions take their offers.
 _OFFER_COUNT = 256
+# A device decodes a reply more quickly if it repeats the last offer.
+_OFFER_LIFETIME_S = 5.0
 # An edge lags if its median device misses this many more percent of its deadlines than those of the median edge.
 _MIN_LAG_PERCENT = 5
 # A shorter lag may be a stall of the devices' network.
@@ -104,6 +106,9 @@ class MovePlanner:
     def __init__(self) -> None:
         self._recent_moves: collections.deque[_Move] = collections.deque()
         self._returns_planned_at_s = -math.inf
+        self._offered_keys: list[int] = []
+        self._offered_names: set[str] = set()
+        self._offers_drawn_at_s = -math.inf
         self._spare_since_s: dict[str, float] = {}  # by peer: since when it has had spare capacity during this excess
 
     def plan_moves(
@@ -125,12 +130,12 @@ class MovePlanner:
         if now_s >= self._returns_planned_at_s + _LISTING_DELAY_S:
             self._returns_planned_at_s = now_s
             self._return_devices(workers, peers, available_rates, now_s)
-        offered_keys = _draw_offers(peers)
+        self._update_offers(peers, now_s)
         utilization = sum(edge.frame_rate for edge in edges) / max(1, sum(edge.max_frame_rate for edge in edges))
         return [
             SetAdvertisement(
                 has_spare_capacity=min(worker.spare_frame_rate, own.spare_frame_rate) > 0,
-                offered_edge_keys=offered_keys,
+                offered_edge_keys=self._offered_keys,
                 target_keys={
                     session_id: compute_edge_key(placement.target_edge)
                     for session_id, placement in worker.placements.items()
@@ -197,9 +202,10 @@ class MovePlanner:
         placement.target_edge = target_edge
         self._recent_moves.append(_Move(now_s, target_edge, placement.fps))
 
-
-def _draw_offers(peers: Sequence[EdgeListing]) -> list[int]:
-    spare_rates = [peer.spare_frame_rate for peer in peers]
-    if not any(spare_rates):
-        return []
-    return random.choices([compute_edge_key(peer.name) for peer in peers], spare_rates, k=_OFFER_COUNT)
+    def _update_offers(self, peers: Sequence[EdgeListing], now_s: float) -> None:
+        spare_rates = {peer.name: peer.spare_frame_rate for peer in peers if peer.spare_frame_rate}
+        if spare_rates.keys() != self._offered_names or now_s >= self._offers_drawn_at_s + _OFFER_LIFETIME_S:
+            keys = [compute_edge_key(name) for name in spare_rates]
+            self._offered_keys = random.choices(keys, list(spare_rates.values()), k=_OFFER_COUNT) if keys else []
+            self._offered_names = set(spare_rates)
+            self._offers_drawn_at_s = now_s
