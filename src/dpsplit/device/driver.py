@@ -139,6 +139,7 @@ class Driver:
             self._runtime.data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         except OSError as error:
             _logger.warning("detection continues without a data directory: %s", error)
+        await self._link.check_home_edge()
         self._runtime.emit_event(Ready())
         await run_concurrently(
             self._run_incarnations(),
