@@ -89,6 +89,18 @@ def test_uniform_lateness_opens_no_session_and_ends_with_its_cause(fault):
     run_virtual_fleet(run_scenario)
 
 
+def test_edges_that_stall_in_turn_move_a_camera_ever_less_often():
+    async def run_scenario(fleet):
+        await fleet.start_districts([3, 3], capacity=20)
+        for index in range(20):
+            fleet.edges[index % 2].is_stalling = True
+            await asyncio.sleep(4)
+            fleet.edges[index % 2].is_stalling = False
+        assert all(3 <= len(camera.move_times_s) - 1 <= 6 for camera in fleet.cameras)
+
+    run_virtual_fleet(run_scenario)
+
+
 def test_host_with_a_hidden_queue_sheds_load_and_does_not_take_it_back():
     async def run_scenario(fleet):
         await fleet.start_districts([30, 4, 4], capacity=80)

@@ -5,13 +5,19 @@ import asyncio
 import psutil
 import pytest
 
-from dpsplit.common.errors import NoSpareCapacityError, UnavailableError
+from dpsplit.common.errors import InvalidInputError, NoSpareCapacityError, UnavailableError
 from dpsplit.common.tasks import TERMINATION_MESSAGE
+from dpsplit.configuration.endpoints import EdgeEndpoint
 from dpsplit.edge import worker_pool
+from dpsplit.edge.balancing import Balancer
+from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.protocol.datagrams import EdgeState, Status
+from dpsplit.protocol.fleet_statement import ServerAddress
+from dpsplit.protocol.identity import Role
 from tests.edge.test_partial_failures import find_worker, get_errors
 from tests.support.control_room import run_in_background
 from tests.support.deployment import wait_until
+from tests.support.detection import RunningDevice
 from tests.support.edge_cluster import EdgeCluster
 
 
@@ -72,6 +78,40 @@ async def test_move_to_the_edge_of_the_standby_opens_no_session(tmp_path):
         await wait_until(lambda: link.edge == standby_session.edge)
         assert link._primary is standby_session
         await running.detect_until_offloaded()
+
+
+async def test_device_moves_to_an_edge_that_only_its_own_edge_can_name(tmp_path, monkeypatch):
+    monkeypatch.setattr(Balancer, "_get_signed_spare_rates", shed_first_edge)
+    async with EdgeCluster(tmp_path).run_servers() as cluster, cluster.run_device() as running:
+        await running.detect_until_offloaded()
+        monkeypatch.delattr("dpsplit.device.edge_link.EdgeLink._fetch_listings_from_accountants")
+        edges = (EdgeEndpoint(name="added", port=next(generate_free_ports()), worker_count=1),)
+        await cluster.start_server(Role.EDGE, "added", cluster.configuration.model_copy(update={"edges": edges}))
+        link = running.device.driver._link
+        await running.detect_until(lambda result: link.edge.name == "added" and result.source == "offloaded")
+
+
+async def test_published_edge_can_be_a_home(tmp_path):
+    async with EdgeCluster(tmp_path).run_servers() as cluster:
+        edge = EdgeEndpoint(name="added", port=next(generate_free_ports()), worker_count=1)
+        with pytest.raises(InvalidInputError, match="no edge named 'added'"):
+            await RunningDevice(await cluster.enroll_device("early"), home_edge="added").device.run()
+        runtime = await cluster.enroll_device()
+        await cluster.start_server(Role.EDGE, "added", cluster.configuration.model_copy(update={"edges": (edge,)}))
+        async with cluster.open_operator() as operator:
+            servers = (
+                *operator.runtime.fleet.statement.servers,
+                ServerAddress(Role.EDGE, "added", edge.host, edge.port),
+            )
+            await operator.change_statement(operator.build_action("publish_servers", ""), servers=servers)
+        async with cluster.run_device(runtime, home_edge="added") as running:
+            await running.detect_until_offloaded()
+            assert running.device.driver._link.edge.name == "added"
+
+
+def shed_first_edge(balancer, workers):
+    is_first = balancer._runtime.name == "edge-0"
+    return [-worker.report.frame_rate if is_first else worker.report.spare_frame_rate for worker in workers]
 
 
 @pytest.mark.parametrize("has_standby_restarted", [False, True])

@@ -61,10 +61,10 @@ class RecordingNetwork(Network):
 
 
 class RunningDevice:
-    def __init__(self, runtime, *, fps=15, **camera_options):
+    def __init__(self, runtime, *, fps=15, home_edge="edge-0", **camera_options):
         self.network, self.results, self.frame_count, self.fps = runtime.network, [], 0, fps
         camera = Camera(view=CameraView(fps=fps, warp_secret=b"secret"), **camera_options)
-        self.device = Device(runtime, camera=camera, on_result=self.results.append, home_edge="edge-0")
+        self.device = Device(runtime, camera=camera, on_result=self.results.append, home_edge=home_edge)
 
     def submit_frame(self, *, index=None, age_s=0.0, pixels=None):
         index = self.frame_count if index is None else index

@@ -76,8 +76,8 @@ class Edge:
         self.name = name
         self.capacity = capacity
         self.host_capacity = math.inf
-        self.release_status = Status.OK
         self.is_stopping = False
+        self.is_stalling = False
         self._busy_until_s = self._host_busy_until_s = 0
         self.start()
 
@@ -140,7 +140,7 @@ class Edge:
             # Scaled down, a worker's time per frame is long. Only the work that a burst leaves waiting counts.
             frame_duration_s = 1 / (self.capacity * FPS)
             backlog_s = max(0, self._busy_until_s - now_s)
-            status = Status.OVERLOADED if backlog_s > _MAX_BACKLOG_S + 20 * frame_duration_s else self.release_status
+            status = Status.OVERLOADED if backlog_s > _MAX_BACKLOG_S + 20 * frame_duration_s else Status.OK
             if status == Status.OK:
                 self._busy_until_s = now_s + backlog_s + frame_duration_s
                 latency_s += max(0, backlog_s - 20 * frame_duration_s)
@@ -191,7 +191,7 @@ class Edge:
             frame_rate=len(active) * FPS,
             late_percent=int(statistics.median([session.late_percent for session in active] or [0])),
             max_frame_rate=self.capacity * FPS,
-            spare_frame_rate=spare_count * FPS,
+            spare_frame_rate=(-len(active) if self.is_stalling else spare_count) * FPS,
         )
 
 

@@ -24,6 +24,7 @@ _TIMEOUT_COUNT = 3
 _MAX_WAIT_S = 3.0
 _MIN_HOLD_OFF_S = 2.0
 _MAX_HOLD_OFF_S = 60.0
+_MAX_MOVE_INTERVAL_S = 120.0
 # A device that has found no other edge in this time stays, until the fault is reported again.
 _FAULT_LIFETIME_S = 10.0
 _MIN_UNSERVED_WINDOW_COUNT = 2
@@ -53,10 +54,14 @@ class MovePolicy:
         self._is_target_admitted = False  # the standby was opened for that request, so its edge has spare capacity
         self._hold_off_ends_s = dict.fromkeys(State, -math.inf)
         self._avoidances: dict[int, tuple[float, float]] = {}  # by edge key: the end and the duration
+        self._moved_at_s = -math.inf  # at an edge's request
+        self._move_interval_s = 0.0
         self._is_searching = False
 
     def change_primary(self, previous: EdgeSession | None, now_s: float) -> None:
-        if previous and not (self.trial and self.trial.state is State.ASKED):
+        if self.trial and self.trial.state is State.ASKED:
+            self._delay_next_request(now_s)
+        elif previous:
             self._avoid_edge(previous.edge_key, now_s)
         if now_s < self._fault_expires_at_s:  # the next edge may have the same fault
             self._hold_off_ends_s[State.FAULTY] = now_s + _MIN_HOLD_OFF_S
@@ -177,6 +182,14 @@ class MovePolicy:
             self._avoid_edge(self._target_key, now_s)
         self._target_key = None
         self.trial = None
+
+    def _delay_next_request(self, now_s: float) -> None:
+        """Edges that all stall now and then would pass their devices around, so each further move waits longer."""
+        is_repeated = now_s < self._moved_at_s + self._move_interval_s + _MAX_HOLD_OFF_S
+        interval_s = min(max(2 * self._move_interval_s, 2 * _MIN_HOLD_OFF_S), _MAX_MOVE_INTERVAL_S)
+        self._move_interval_s = interval_s if is_repeated else 0.0
+        self._moved_at_s = now_s
+        self._hold_off_ends_s[State.ASKED] = now_s + self._move_interval_s
 
     def _avoid_edge(self, edge_key: int, now_s: float) -> None:
         ended_at_s, duration_s = self._avoidances.get(edge_key, (-math.inf, 0))
