@@ -81,7 +81,7 @@ async def test_move_to_the_edge_of_the_standby_opens_no_session(tmp_path):
 
 
 async def test_device_moves_to_an_edge_that_only_its_own_edge_can_name(tmp_path, monkeypatch):
-    monkeypatch.setattr(Balancer, "_get_signed_spare_rates", shed_first_edge)
+    monkeypatch.setattr(Balancer, "is_outdated", lambda balancer: balancer._runtime.name == "edge-0")
     async with EdgeCluster(tmp_path).run_servers() as cluster, cluster.run_device() as running:
         await running.detect_until_offloaded()
         monkeypatch.delattr("dpsplit.device.edge_link.EdgeLink._fetch_listings_from_accountants")
@@ -107,11 +107,6 @@ async def test_published_edge_can_be_a_home(tmp_path):
         async with cluster.run_device(runtime, home_edge="added") as running:
             await running.detect_until_offloaded()
             assert running.device.driver._link.edge.name == "added"
-
-
-def shed_first_edge(balancer, workers):
-    is_first = balancer._runtime.name == "edge-0"
-    return [-worker.report.frame_rate if is_first else worker.report.spare_frame_rate for worker in workers]
 
 
 @pytest.mark.parametrize("has_standby_restarted", [False, True])

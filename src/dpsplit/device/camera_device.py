@@ -39,7 +39,6 @@ from dpsplit.device.slot_schedules import FILE_LOOKAHEAD_COUNT, MIN_PERIOD_S
 from dpsplit.device.transitions import DeliverResult
 from dpsplit.privacy.guarantees import FULL_RATE_FPS
 from dpsplit.protocol.feed_messages import TrackedFrame
-from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime
 
 _ONLINE_TIMEOUT_S = 20
@@ -89,7 +88,7 @@ class CameraDevice:
             configuration=configuration,
             device_id=runtime.name,
             camera=camera,
-            home_edge=configuration.get_endpoint(Role.EDGE, edge_name or edge_names[0]).name,
+            home_edge=edge_name or edge_names[0],
             held=held,
             reads_feed=on_feed_frame is not None,
             log_prefix=log_prefix,

@@ -68,7 +68,6 @@ class _Edge:
             messages.OPEN_SESSION: self._open_session,
             REPORT_STATEMENT: self._missed_statement.accept_report,
             GET_EDGE_STATUS: self._get_status,
-            **self._balancer.handlers,
             **self._federation.handlers,
             **self._feed.handlers,
             **self._balancer.handlers,
