@@ -1,12 +1,13 @@
 import asyncio
 import types
+from unittest import mock
 
 import pytest
 
 from dpsplit.common.errors import DpsplitError
 from dpsplit.detector.view import CameraView
 from dpsplit.device.frames import Camera
-from dpsplit.device.link_messages import ComputeUpdate, UpdateComputed
+from dpsplit.device.link_messages import CheckModel, ComputeUpdate, LoadCheckedModel, RestoreModel, UpdateComputed
 from dpsplit.device.model_work import ModelWork
 
 
@@ -20,8 +21,18 @@ async def test_failed_gradient_raises_nothing_and_sends_no_update(error):
         return "update"
 
     messages = []
-    processor = types.SimpleNamespace(training_frames=["frame"])
+    processor = types.SimpleNamespace(training_frames=["frame"], detector=types.SimpleNamespace(model=None))
     work = ModelWork(processor, None, Camera(view=CameraView(fps=1, warp_secret=None)), messages.append, run_update)
     work.handle_message(ComputeUpdate(None, None, 0))
     await asyncio.gather(*work.tasks)
     assert messages == ([] if error else [UpdateComputed(0, "update")])
+
+
+async def test_model_that_the_link_has_not_taken_is_undone():
+    processor, new_model = mock.Mock(), mock.Mock()
+    work = ModelWork(processor, None, Camera(view=CameraView(fps=1, warp_secret=None)), mock.Mock())
+    work.handle_message(CheckModel(new_model))
+    await asyncio.gather(*work.tasks)
+    work.handle_message(LoadCheckedModel(7))
+    work.handle_message(RestoreModel())
+    assert processor.queue_model.call_args_list == [mock.call(new_model, 7), mock.call(processor.detector.model, 0)]

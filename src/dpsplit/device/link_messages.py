@@ -115,6 +115,10 @@ class LoadCheckedModel(Struct, frozen=True):
     first_slot_number: int = 0
 
 
+class RestoreModel(Struct, frozen=True):
+    """Undo `LoadCheckedModel`, since the link has not changed to that model."""
+
+
 class CollectTrainingFrames(Struct, frozen=True):
     times_s: tuple[float, ...]  # the earliest time of each frame
 

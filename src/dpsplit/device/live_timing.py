@@ -6,6 +6,7 @@ so it reaches the schedule only through the mechanism.
 
 import collections
 import math
+import statistics
 from collections.abc import Iterable
 
 from dpsplit.camera.video_schedule import SlotAssignment
@@ -94,6 +95,8 @@ class LiveTiming:
         )
         if self.is_late:
             self._wait_s = sorted(recent_delays_s)[-_UNCOVERED_COUNT - 1 :][0] + _MARGIN_S
+            if statistics.median(recent_delays_s) > max_wait_s:  # few results can be on time, so the counts come first
+                self._wait_s += _MAX_EXTRA_WAIT_S
             return
         wait_s = min(timely_delays_s[-_UNCOVERED_COUNT - 1 :][0] + _MARGIN_S, max_wait_s)
         self._wait_s = wait_s + min(max(max_wait_s - wait_s - _MIN_SPARE_S, 0) / 2, _MAX_EXTRA_WAIT_S)

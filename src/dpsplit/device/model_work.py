@@ -61,6 +61,7 @@ class ModelWork:
     ) -> None:
         self._processor = processor
         self._send_message = send_message
+        self._model = self._replaced_model = processor.detector.model  # the link's
         self._source = UpdateSource(graphs, camera.label_directory, camera.view.letterbox)
         self._run_update = run_update or _compute_update_in_child
         self.tasks: set[asyncio.Task[None]] = set()
@@ -71,6 +72,11 @@ class ModelWork:
                 self._start_task(self._check_model(message.model))
             case link_messages.LoadCheckedModel():
                 self._processor.queue_model(self._checked_model, message.first_slot_number)
+                self._replaced_model = self._model
+                self._model = self._checked_model
+            case link_messages.RestoreModel():
+                self._model = self._replaced_model
+                self._processor.queue_model(self._model, 0)
             case link_messages.CollectTrainingFrames():
                 self._processor.collect_training_frames(message.times_s)
             case link_messages.DiscardTrainingFrames():

@@ -145,8 +145,12 @@ class SlotRunner:
                 await self._wait_for_progress()
         first_number = schedule.find_unprepared_number() if schedule.read_at_s < math.inf else schedule.next_number
         self._port.send_message(link_messages.LoadCheckedModel(first_number))
-        while schedule.read_at_s < math.inf and schedule.next_number < first_number:
-            await self._wait_for_progress()
+        try:
+            while schedule.read_at_s < math.inf and schedule.next_number < first_number:
+                await self._wait_for_progress()
+        except asyncio.CancelledError:  # the incarnation has ended
+            self._port.send_message(link_messages.RestoreModel())
+            raise
 
     def _set_timer(self, timer_s: float) -> None:
         if self._is_stopped:

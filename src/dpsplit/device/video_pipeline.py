@@ -245,14 +245,15 @@ class VideoPipeline:
         try:
             await asyncio.get_running_loop().run_in_executor(self._reader, self._submit_frames, frames)
         except asyncio.CancelledError:
-            self._stop.set()
+            self._stop.set()  # the frames that await their slots get local results
             raise
         except video.FileReplacedError as error:
             if self._frame_count:
                 raise
             raise StaleJobError(str(error)) from None
         finally:
-            await self._device.wait_for_results()
+            if not self._stop.is_set():
+                await self._device.wait_for_results()
 
     def _submit_frames(self, frames: Iterator[video.SourceFrame]) -> None:
         """Return at the last frame, or with `_next_frame` set if the source's rate has risen."""
