@@ -25,7 +25,7 @@ from dpsplit.camera.containers import (
 )
 from dpsplit.camera.frame_history import FrameHistory, KeyframeOwners, SegmentHistory
 from dpsplit.camera.picture import Picture, PictureBuilder, convert_to_rgb
-from dpsplit.camera.picture_digests import compute_picture_digest, compute_sparse_digest, read_sparse_rows
+from dpsplit.camera.picture_digests import compute_picture_digest, compute_rows_digest, read_sparse_rows
 from dpsplit.camera.source import FileReplacedError, RecordingIdentity, SourceFrame, VideoProperties, VideoSource
 from dpsplit.camera.video_schedule import RecordedSchedule, compute_peak_fps, sort_packet_times
 from dpsplit.common.errors import InvalidInputError
@@ -102,9 +102,11 @@ def read_file_frames(source: VideoSource, fps: float | None, stop: threading.Eve
         for frame in decode_frames(source, stream, packets):
             if stop.is_set():
                 return
-            time_s, digest = _get_recorded_time_s(frame), compute_sparse_digest(frame)
+            time_s = _get_recorded_time_s(frame)
+            rows = read_sparse_rows(frame)
+            digest = compute_rows_digest(rows)
             is_repeated = segments.record_frame(
-                read_sparse_rows(frame), digest, is_keyframe=entry_points.has_frame(frame)
+                rows, digest, is_keyframe=entry_points.has_frame(frame)
             )
             is_repeated |= stream_history.record_frame(digest, is_keyframe=frame.key_frame)
             if frame.pts == _HIDDEN_PTS:

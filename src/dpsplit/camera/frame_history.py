@@ -5,6 +5,7 @@ In a file, each step back in time counts as a new connection.
 The verdict derives from pixels, so it may change only the clean value of a release, and never its time or size.
 """
 
+import bisect
 import contextlib
 import hashlib
 import logging
@@ -38,9 +39,8 @@ class FrameHistory:
         self.has_write_failed, self._is_read_only = False, is_read_only
         self._writer: threading.Thread | None = None
         if path:
-            with contextlib.suppress(OSError):
-                stored_entries = np.fromfile(path, "<u8", MAX_FRAME_COUNT)
-                self._entries[: len(stored_entries)] = stored_entries
+            with contextlib.suppress(OSError), path.open("rb") as file:
+                file.readinto(self._entries.data)
         if path and not is_read_only:
             self._writer = threading.Thread(target=self._write_entries, args=[path], daemon=True)
             self._writer.start()
@@ -52,7 +52,10 @@ class FrameHistory:
         self._new_frame_count = self._still_frame_count = 0
         self._follows_match = True  # otherwise a still frame is not searched for
         self._picture_digest = b""
-        self._sorted_entries = np.sort(self._entries[self._entries != 0])  # those of the earlier connections
+        # The low halves of the earlier connections' entries, which spare nearly every frame the search of all entries
+        low_halves = self._entries.view("<u4")[::2]
+        self._sorted_halves = low_halves[low_halves != 0]
+        self._sorted_halves.sort()
         # A recording's new frames displace the oldest entries, which it may reach next.
         self._searched_entries = self._entries.copy() if is_recording else self._entries
         self._start_index = self._next_index
@@ -67,7 +70,7 @@ class FrameHistory:
         self._picture_digest, self._still_frame_count = picture_digest, self._still_frame_count + 1 if is_still else 0
         digest = hashlib.sha256(picture_digest + b"%d" % self._still_frame_count).digest()
         entry = int.from_bytes(digest[:_ENTRY_SIZE_BYTES]) | 1
-        if (self._follows_match or not is_still) and self._match_entry(np.uint64(entry)):
+        if (self._follows_match or not is_still) and self._match_entry(entry):
             if self._is_read_only and len(self._matched_picture_digests) < 2:
                 self._matched_picture_digests.add(picture_digest)
                 if len(self._matched_picture_digests) < 2:  # an unrelated file can share one picture, such as black
@@ -86,11 +89,12 @@ class FrameHistory:
             self._writes.put((index, entry))
         return False
 
-    def _match_entry(self, entry: np.uint64) -> bool:
-        position = self._sorted_entries.searchsorted(entry)
-        if position == len(self._sorted_entries) or self._sorted_entries[position] != entry:
+    def _match_entry(self, entry: int) -> bool:
+        low_half = entry % 2**32
+        position = bisect.bisect_left(self._sorted_halves.data, low_half)  # NumPy would hand the GIL to another camera
+        if position == len(self._sorted_halves) or self._sorted_halves.data[position] != low_half:
             return False
-        indexes = np.flatnonzero(self._searched_entries == entry)
+        indexes = np.flatnonzero(self._searched_entries == np.uint64(entry))
         if self._is_recording:
             ages = (self._start_index - 1 - indexes) % MAX_FRAME_COUNT
         else:

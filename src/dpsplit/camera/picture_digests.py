@@ -10,12 +10,12 @@ from numpy.typing import NDArray
 _SPARSE_DIGEST_ROW_COUNT = 64
 
 
-def compute_sparse_digest(frame: av.VideoFrame) -> bytes:
-    return hashlib.sha256(read_sparse_rows(frame).tobytes()).digest()
+def compute_rows_digest(rows: NDArray[np.uint8]) -> bytes:
+    return hashlib.sha256(rows.tobytes()).digest()
 
 
 def compute_picture_digest(frame: av.VideoFrame) -> bytes:
-    return hashlib.sha256(_read_rows(frame, 1).tobytes()).digest()
+    return compute_rows_digest(_read_rows(frame, 1))
 
 
 def read_sparse_rows(frame: av.VideoFrame) -> NDArray[np.uint8]:

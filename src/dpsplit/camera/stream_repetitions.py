@@ -6,7 +6,7 @@ import math
 
 from dpsplit.camera.frame_history import FileSegmentMatcher, FrameHistory
 from dpsplit.camera.live_connection import LivePicture
-from dpsplit.camera.picture_digests import compute_sparse_digest, read_sparse_rows
+from dpsplit.camera.picture_digests import compute_rows_digest, read_sparse_rows
 from dpsplit.camera.source import VideoSource
 
 # A longer step back of the timestamps counts as a new connection, which costs a sort of the history.
@@ -41,11 +41,12 @@ class StreamRepetitions:
             self._history.start_connection(is_recording=self._is_recording)
         self._timestamp_s = live.timestamp_s
         frame = live.picture.frame
-        digest = compute_sparse_digest(frame)
+        rows = read_sparse_rows(frame)
+        digest = compute_rows_digest(rows)
         is_repeated = self._history.record_frame(digest, is_keyframe=frame.key_frame)
         if self._files:
             is_repeated |= self._files.match_frame(
-                read_sparse_rows(frame), digest, is_keyframe=live.is_entry_point, is_recording=self._is_recording
+                rows, digest, is_keyframe=live.is_entry_point, is_recording=self._is_recording
             )
         if is_repeated and not self._is_repeating:
             _logger.warning(
