@@ -90,7 +90,7 @@ def play_bytes(content):
         try:
             with open_connection(source, threading.Event()) as connection:
                 for live in connection.read_pictures():
-                    assert live.picture.get_planes()[0].size
+                    assert live.picture.to_planar_image().planes[0].size
                     picture_count += 1
         except DpsplitError as error:
             assert SECRET not in str(error)

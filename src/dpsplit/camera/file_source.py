@@ -105,9 +105,7 @@ def read_file_frames(source: VideoSource, fps: float | None, stop: threading.Eve
             time_s = _get_recorded_time_s(frame)
             rows = read_sparse_rows(frame)
             digest = compute_rows_digest(rows)
-            is_repeated = segments.record_frame(
-                rows, digest, is_keyframe=entry_points.has_frame(frame)
-            )
+            is_repeated = segments.record_frame(rows, digest, is_keyframe=entry_points.has_frame(frame))
             is_repeated |= stream_history.record_frame(digest, is_keyframe=frame.key_frame)
             if frame.pts == _HIDDEN_PTS:
                 continue

@@ -1,4 +1,4 @@
-"""Keeps the raw frames in a process's memory out of swap."""
+"""Keeps the raw frames in a process's memory out of swap, and that memory small."""
 
 import contextlib
 import ctypes
@@ -8,8 +8,14 @@ from pathlib import Path
 
 SWAPS_PATH = Path("/proc/swaps")
 _MCL_CURRENT, _MCL_FUTURE, _MCL_ONFAULT = 1, 2, 4
+_M_ARENA_MAX = -8  # a parameter of glibc's `mallopt`
 
 _logger = logging.getLogger(__name__)
+
+
+def share_one_heap() -> None:
+    """Call it before threads start. By default each has a heap that keeps its freed memory, 13 MiB per camera."""
+    ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
 
 
 def lock_memory() -> bool:
