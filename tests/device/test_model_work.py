@@ -1,5 +1,4 @@
 import asyncio
-import types
 from unittest import mock
 
 import pytest
@@ -21,7 +20,7 @@ async def test_failed_gradient_raises_nothing_and_sends_no_update(error):
         return "update"
 
     messages = []
-    processor = types.SimpleNamespace(training_frames=["frame"], detector=types.SimpleNamespace(model=None))
+    processor = mock.Mock(training_frames=["frame"])
     work = ModelWork(processor, None, Camera(view=CameraView(fps=1, warp_secret=None)), messages.append, run_update)
     work.handle_message(ComputeUpdate(None, None, 0))
     await asyncio.gather(*work.tasks)
