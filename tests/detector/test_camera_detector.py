@@ -13,7 +13,7 @@ from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.network import Network
 from dpsplit.detector.overlap import compute_iou
-from dpsplit.detector.replies import Reply
+from dpsplit.detector.replies import Reply, decode_reply
 from dpsplit.detector.view import CameraView
 from dpsplit.detector.warp import SecretWarp, derive_field
 from dpsplit.scenes.clips import SceneSettings, render_clip
@@ -77,6 +77,12 @@ def test_each_track_names_the_one_local_box_that_fits_it_best():
 @given(st.binary(max_size=8) | st.binary(min_size=200, max_size=1200))
 def test_no_reply_changes_a_local_box(reply):
     np.testing.assert_array_equal(fuse_reply(LOCAL_BOXES, reply)[:, :6], LOCAL_BOXES)
+
+
+@given(st.binary(min_size=9, max_size=9))
+def test_decoded_track_names_a_box_at_its_position(reply):
+    tracks, track_ids, _ = decode_reply(reply)
+    assert fuse_reply(tracks, reply)[:, 6].tolist() == track_ids.tolist()
 
 
 @given(arrays(np.float32, (6, 6), elements=st.sampled_from([np.nan, np.inf, -np.inf, 0, -1, 0.5, 1, 40, 1e6])))

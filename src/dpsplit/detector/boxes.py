@@ -1,19 +1,20 @@
 """Operations on detections, which are rows of (x0, y0, x1, y1, score, class index)."""
 
+import math
+
 import numpy as np
 from numba import types
 
 from dpsplit.detector.box_kernels import ROWS, measure_area, measure_intersection, order_by_score
 from dpsplit.detector.compilation import Array, compile_inline, compile_kernel, describe_input
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, Boxes
-from dpsplit.detector.replies import TRACK_ID_MODULUS, decode_reply
+from dpsplit.detector.replies import FIELD_STEPS, MAX_REPLY_SIZE_BYTES, RECORD_SIZE_BYTES
 
 MIN_SCORE = 0.03
 MAX_OVERLAP = 0.45
 NO_TRACK = -1
 _MIN_TRACK_OVERLAP = 0.15  # a reply's box is coarse: it has passed through the jitter and the grid
 _MAX_CORNERS = (FRAME_WIDTH, FRAME_HEIGHT) * 2  # the upper limits of (x0, y0, x1, y1)
-_EMPTY_REPLY = decode_reply(b"")
 
 
 @compile_inline
@@ -24,7 +25,7 @@ def _measure_iou(boxes: Array, index: int, other_boxes: Array, other_index: int)
     return intersection / (measure_area(boxes, index) + measure_area(other_boxes, other_index) - intersection)
 
 
-@compile_kernel(ROWS, types.float64)
+@compile_kernel(ROWS, types.float64, is_short=True)
 def _merge_rows(candidates: Array, min_score: float) -> Array:
     leaders = np.empty(len(candidates), np.int64)  # the best candidate of each box
     sums = np.zeros((len(candidates), 5))  # of the weighted corners, and of the weights
@@ -67,8 +68,32 @@ def compute_local_boxes(candidates: Boxes) -> Boxes:
     return merge_candidates(candidates, MIN_SCORE)
 
 
-@compile_kernel(ROWS, ROWS, describe_input(types.int64, 1))
-def _attach_tracks(local_boxes: Array, tracks: Array, track_ids: Array) -> Array:
+@compile_inline
+def _read_tracks(reply: Array) -> Array:
+    """Return the rows of `replies.decode_reply`, with a seventh column of the identifiers' low 16 bits.
+
+    A record that is no box keeps its score of 0.
+    """
+    content = np.zeros(MAX_REPLY_SIZE_BYTES, np.uint8)
+    size_bytes = min(len(reply), MAX_REPLY_SIZE_BYTES)
+    for index in range(size_bytes):
+        content[index] = reply[index]
+    tracks = np.empty(((size_bytes + RECORD_SIZE_BYTES - 2) // RECORD_SIZE_BYTES, 7), np.float32)
+    for index in range(len(tracks)):
+        record = content[1 + index * RECORD_SIZE_BYTES :]
+        for axis in range(2):
+            center = record[2 + axis] * FIELD_STEPS[2 + axis]
+            half_size = math.exp(record[4 + axis] * FIELD_STEPS[4 + axis]) / 2
+            tracks[index, axis] = center - half_size
+            tracks[index, 2 + axis] = center + half_size
+            tracks[index, 4 + axis] = record[axis] * FIELD_STEPS[axis]
+        tracks[index, 6] = record[6] + 256 * record[7]
+    return tracks
+
+
+@compile_kernel(ROWS, describe_input(types.uint8, 1), is_short=True)
+def _attach_tracks(local_boxes: Array, reply: Array) -> Array:
+    tracks = _read_tracks(reply)
     boxes = np.empty((len(local_boxes), 7), np.float32)
     affinities = np.zeros((len(boxes), len(tracks)))
     for index in range(len(boxes)):
@@ -92,7 +117,7 @@ def _attach_tracks(local_boxes: Array, tracks: Array, track_ids: Array) -> Array
         if not best_affinity:
             break
         is_taken[best_track_index] = True
-        boxes[best_index, 6] = track_ids[best_track_index] % TRACK_ID_MODULUS  # float32 cannot hold a whole one
+        boxes[best_index, 6] = tracks[best_track_index, 6]
     return boxes
 
 
@@ -102,6 +127,5 @@ def fuse_reply(local_boxes: Boxes, reply: bytes | None) -> Boxes:
     The local boxes come from the clean frame, so no reply changes one. Raising the scores of tracked boxes lowered the
     accuracy on real cameras (journal/fusion.md).
     """
-    tracks, track_ids, _ = decode_reply(reply) if reply and len(local_boxes) else _EMPTY_REPLY
-    boxes: Boxes = _attach_tracks(np.ascontiguousarray(local_boxes, np.float32), tracks, track_ids)
+    boxes: Boxes = _attach_tracks(np.ascontiguousarray(local_boxes, np.float32), np.frombuffer(reply or b"", np.uint8))
     return boxes

@@ -1,7 +1,7 @@
 """Numba's options for the pixel path. journal/pixel-path.md compares Numba with NumPy and ONNX Runtime.
 
 A kernel has one signature, and is compiled or loaded when its module is imported. So no frame waits for the compiler,
-and forked processes share the code. Kernels release the GIL, and check no bounds: their callers check the shapes.
+and forked processes share the code. Kernels check no bounds: their callers check the shapes.
 """
 
 from collections.abc import Callable
@@ -30,7 +30,7 @@ _SOURCE_PATTERNS = (
 # A sum may change its order, which lets LLVM vectorize it. NaN and infinity keep their meaning.
 _OPTIONS: dict[str, Any] = {"error_model": "numpy", "fastmath": {"reassoc", "nsz"}, "no_cfunc_wrapper": True}
 _INLINE_OPTIONS: dict[str, Any] = {"forceinline": True, "no_cpython_wrapper": True}
-_compile_cached = build_cached_compiler(_SOURCE_PATTERNS, nogil=True, **_OPTIONS)
+_COMPILERS = {nogil: build_cached_compiler(_SOURCE_PATTERNS, nogil=nogil, **_OPTIONS) for nogil in (False, True)}
 
 
 def describe_input(dtype: Any, dimension_count: int, *, is_contiguous: bool = True) -> Any:
@@ -38,11 +38,14 @@ def describe_input(dtype: Any, dimension_count: int, *, is_contiguous: bool = Tr
     return types.Array(dtype, dimension_count, "C" if is_contiguous else "A", readonly=True)
 
 
-def compile_kernel(*parameter_types: Any) -> Callable[[_Function], _Function]:
-    """Return a decorator for a function that Python calls with arguments of `parameter_types`."""
+def compile_kernel(*parameter_types: Any, is_short: bool = False) -> Callable[[_Function], _Function]:
+    """Return a decorator for a function that Python calls with arguments of `parameter_types`.
+
+    A kernel releases the GIL, unless `is_short`: it then takes less time than handing the GIL to another camera's thread.
+    """
 
     def compile_function(function: _Function) -> _Function:
-        kernel: Any = _compile_cached(function)
+        kernel: Any = _COMPILERS[not is_short](function)
         kernel.compile(parameter_types)
         kernel.disable_compile()
         compiled: _Function = kernel

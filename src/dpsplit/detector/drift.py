@@ -35,7 +35,7 @@ def convert_to_normal(uniform: float, other_uniform: float) -> float:
     return math.sqrt(-2 * math.log(uniform)) * math.cos(2 * math.pi * other_uniform)
 
 
-@compile_kernel(describe_input(types.float64, 2), types.float64, describe_input(types.float64, 3))
+@compile_kernel(describe_input(types.float64, 2), types.float64, describe_input(types.float64, 3), is_short=True)
 def _advance_drift(drift: Array, correlation: float, uniforms: Array) -> Array:
     advanced = np.zeros((COLUMN_COUNT, 4))
     for column in range(COLUMN_COUNT):
@@ -63,7 +63,7 @@ class DriftProcess:
         return self._drift
 
 
-@compile_kernel(describe_input(types.float64, 2), types.float64)
+@compile_kernel(describe_input(types.float64, 2), types.float64, is_short=True)
 def interpolate_drift(drift: Array, x: float) -> Array:
     """Return the offsets at the horizontal position `x`. Their variance is the same between two columns as in one."""
     offsets = np.zeros(4)

@@ -156,7 +156,7 @@ def _weigh_candidates(fields: Array, rivalries: Array, extents: Array, margins: 
     return weights
 
 
-@compile_kernel(ROWS, describe_input(types.float32, 1), _VALUES)
+@compile_kernel(ROWS, describe_input(types.float32, 1), _VALUES, is_short=True)
 def _compute_distribution(candidates: Array, candidate_stillness: Array, jitter_deviations: Array) -> tuple[Array, ...]:
     """Return the fields of `Emissions`."""
     fields = _select_candidates(candidates, candidate_stillness)
@@ -209,7 +209,7 @@ def compute_emissions(candidates: NDArray[np.float32], stillness: NDArray[np.flo
     return Emissions(*_compute_distribution(rows, stillness_by_row, JITTER_DEVIATIONS))
 
 
-@compile_kernel(_TABLE, _VALUES, _VALUES)
+@compile_kernel(_TABLE, _VALUES, _VALUES, is_short=True)
 def _compute_rates(states: Array, probabilities: Array, stillness: Array) -> Array:
     rates = np.empty(len(states))
     for index in range(len(states)):
@@ -225,7 +225,7 @@ def compute_order_rates(emissions: Emissions) -> NDArray[np.float64]:
     return rates
 
 
-@compile_kernel(_VALUES, ROWS, _VALUES, _VALUES, _VALUES)
+@compile_kernel(_VALUES, ROWS, _VALUES, _VALUES, _VALUES, is_short=True)
 def _choose_indexes(weights: Array, rivalries: Array, probabilities: Array, rates: Array, uniforms: Array) -> Array:
     count = len(weights)
     # Of independent exponential times with these rates, each is the earliest in proportion to its rate.
@@ -264,7 +264,7 @@ def draw_emitted_indexes(emissions: Emissions) -> NDArray[np.intp]:
     return indexes
 
 
-@compile_kernel(describe_input(types.intp, 1), _TABLE, _TABLE, _TABLE, _VALUES, _TABLE, _TABLE)
+@compile_kernel(describe_input(types.intp, 1), _TABLE, _TABLE, _TABLE, _VALUES, _TABLE, _TABLE, is_short=True)
 def _perturb_objects(
     indexes: Array,
     states: Array,

@@ -40,7 +40,7 @@ def list_positions(top: int = 0, bottom: int = FRAME_HEIGHT) -> list[NDArray[np.
 CENTERS, STRIDES = list_positions()
 
 
-@compile_kernel(describe_input(types.uint8, 2), ROWS, ROWS, types.int64, types.float64, types.int64)
+@compile_kernel(describe_input(types.uint8, 2), ROWS, ROWS, types.int64, types.float64, types.int64, is_short=True)
 def _decode_codes(
     codes: Array, centers: Array, strides: Array, class_count: int, min_score: float, max_count: int
 ) -> Array:

@@ -47,7 +47,7 @@ def scale_values(values: Array, gain_code: int) -> Array:
     return products
 
 
-@compile_kernel(_PLANES, _PLANES)
+@compile_kernel(_PLANES, _PLANES, is_short=True)
 def estimate_gain_code(frame: Array, background: Array) -> int:
     """Return the median ratio of the green of `frame` to that of `background`, without padding and masks."""
     counts = np.zeros(_MAX_GAIN * UNIT_GAIN_CODE + 1, np.int32)
@@ -95,7 +95,7 @@ def compute_motion(frame: Array, previous_frame: Array, background: Array, gain_
     return blocks
 
 
-@compile_kernel(_PLANES)
+@compile_kernel(_PLANES, is_short=True)
 def measure_view_change(blocks: Array) -> float:
     """Return the fraction of the squares in which still pixels differ from the background, as they do after a shift."""
     height, width, _ = blocks.shape

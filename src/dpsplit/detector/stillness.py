@@ -17,7 +17,7 @@ _SCORE_RANGE, _OVERLAP_RANGE = (0.2, 0.3), (0.65, 0.85)
 _MATCH_RANGE = (0.45, 0.75)  # the fraction of the snapshots that have a box in the same position
 
 
-@compile_kernel(ROWS, types.float32[:, :, ::1], types.int64)
+@compile_kernel(ROWS, types.float32[:, :, ::1], types.int64, is_short=True)
 def _measure_stillness(candidates: Array, snapshots: Array, replaced_index: int) -> Array:
     """Afterwards store the best candidates in the snapshot `replaced_index`, unless that is negative."""
     stillness = np.zeros(len(candidates), np.float32)

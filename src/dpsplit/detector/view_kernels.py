@@ -17,7 +17,7 @@ _CORRELATION_RANGE = (0.45, 0.75)
 _MARK_CONTRAST_RANGE = (3.0, 6.0)
 
 
-@compile_kernel(ROWS, describe_input(types.int64, 2))
+@compile_kernel(ROWS, describe_input(types.int64, 2), is_short=True)
 def measure_edges(thumbnail: Array, tile_indexes: Array) -> Array:
     """Return edge strengths between 0 and 1, less each tile's mean. A smooth gradient of light has none.
 
@@ -53,7 +53,7 @@ def _measure_tile_detail(tiles: Array, index: int) -> float:
     return ramp_value(math.sqrt(_multiply_tiles(tiles, tiles, index) / tiles.shape[1]), _DETAIL_RANGE)
 
 
-@compile_kernel(ROWS, describe_input(types.boolean, 1))
+@compile_kernel(ROWS, describe_input(types.boolean, 1), is_short=True)
 def measure_detail(tiles: Array, is_selected: Array) -> float:
     """Return the fraction of the selected tiles that have detail."""
     total = count = 0.0
@@ -63,7 +63,7 @@ def measure_detail(tiles: Array, is_selected: Array) -> float:
     return total / count
 
 
-@compile_kernel(ROWS, ROWS)
+@compile_kernel(ROWS, ROWS, is_short=True)
 def measure_match(tiles: Array, old_tiles: Array) -> float:
     """Return the fraction of the tiles with detail in both pictures that have it at the same positions."""
     # Half a matching tile is the prior, so that pictures without common detail do not count as different.
@@ -76,7 +76,7 @@ def measure_match(tiles: Array, old_tiles: Array) -> float:
     return matching_weight / total_weight
 
 
-@compile_kernel(types.float32[:, ::1], ROWS, types.float64)
+@compile_kernel(types.float32[:, ::1], ROWS, types.float64, is_short=True)
 def blend_tiles(average: Array, tiles: Array, weight: float) -> None:
     """Move `average` by `weight` of its distance to `tiles`."""
     for index in range(len(tiles)):
@@ -84,7 +84,7 @@ def blend_tiles(average: Array, tiles: Array, weight: float) -> None:
             average[index, offset] += weight * (tiles[index, offset] - average[index, offset])
 
 
-@compile_kernel(ROWS, ROWS)
+@compile_kernel(ROWS, ROWS, is_short=True)
 def measure_largest_change(tiles: Array, old_tiles: Array) -> float:
     change = 0.0
     for index in range(len(tiles)):
@@ -93,7 +93,7 @@ def measure_largest_change(tiles: Array, old_tiles: Array) -> float:
     return change
 
 
-@compile_kernel(ROWS, describe_input(types.int64, 1), types.float64)
+@compile_kernel(ROWS, describe_input(types.int64, 1), types.float64, is_short=True)
 def count_stray_marks(levels: Array, tile_rows: Array, screen_level: float) -> float:
     """Return how many tiles differ from `screen_level`, outside of the two adjacent rows with the most such tiles.
 
