@@ -54,7 +54,7 @@ def enforce_quota(processes: list[psutil.Process], core_fraction: float, period_
                 process.resume()
 
 
-def measure_stages_ms(path: Path) -> dict[str, float]:
+def measure_stages_ms(path: Path, network_name: str) -> dict[str, float]:
     """Decode and detect at the stream's rate, so that the caches are as cold as a camera's."""
     totals_s = collections.Counter()
 
@@ -80,8 +80,9 @@ def measure_stages_ms(path: Path) -> dict[str, float]:
             fps=FPS, warp_secret=os.urandom(32), letterbox=builder.build_picture(first_frame, 1).letterbox
         )
         detector = CameraDetector(load_graphs(), load_packaged_model(), view)
-        process_frame(first_frame, 0)  # builds the tables
         network = detector.network
+        network.preferred_name = network_name
+        process_frame(first_frame, 0)  # builds the tables
         network.background.add_frame = time_calls("motion_input", network.background.add_frame)
         network.detect_objects = time_calls("network", network.detect_objects)
         for index in range(1, STAGE_FRAME_COUNT + 1):
@@ -93,7 +94,7 @@ def measure_stages_ms(path: Path) -> dict[str, float]:
 
 def measure_camera(directory: Path, url: str, arguments: argparse.Namespace) -> dict[str, object]:
     output_path = directory / "results.jsonl"
-    options = ("--config", directory, "--output", output_path)
+    options = ("--config", directory, "--output", output_path, "--network", arguments.network)
     with start_command("serve", "device", url, *options, log_path=directory / "device.log") as process:
         os.sched_setaffinity(process.pid, CORES[-1:])  # its threads and its link process inherit this
         wait_for_text(output_path, '"offloaded"', count=2 * FPS)
@@ -122,7 +123,7 @@ async def run_benchmark(path: Path, arguments: argparse.Namespace) -> dict[str, 
     source = ("-stream_loop", -1, "-i", arguments.video) if arguments.video else ("-f", "lavfi", "-i", "testsrc")
     encoding = ("-pix_fmt", "yuv420p", "-preset", "veryfast", "-bf", 0, "-g", 2 * FPS)
     run_ffmpeg(*source, "-t", arguments.duration_s + 30, "-r", FPS, "-s", arguments.size, *encoding, path)
-    report = measure_stages_ms(path)
+    report = measure_stages_ms(path, "small" if arguments.network == "small" else "large")
     with RtspServer(path) as server:
         async with open_device_runtime(None, None) as (runtime, _):
             directory = runtime.configuration.credentials_directory.parent
@@ -138,6 +139,7 @@ def main() -> None:
     parser.add_argument("--duration-s", type=float, default=60)
     parser.add_argument("--core-fraction", type=float)
     parser.add_argument("--quota-period-ms", type=float, default=100)
+    parser.add_argument("--network", choices=("auto", "small", "large"), default="auto")
     arguments = parser.parse_args()
     os.sched_setaffinity(0, CORES[:-1] or CORES)
     with tempfile.TemporaryDirectory() as directory:

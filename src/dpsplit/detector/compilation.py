@@ -41,7 +41,7 @@ def describe_input(dtype: Any, dimension_count: int, *, is_contiguous: bool = Tr
 def compile_kernel(*parameter_types: Any, is_short: bool = False) -> Callable[[_Function], _Function]:
     """Return a decorator for a function that Python calls with arguments of `parameter_types`.
 
-    A kernel releases the GIL, unless `is_short`: it then takes less time than handing the GIL to another camera's thread.
+    A kernel releases the GIL, unless `is_short`: handing the GIL to another camera's thread would then take longer.
     """
 
     def compile_function(function: _Function) -> _Function:
