@@ -128,15 +128,15 @@ class _RtspConnection(LiveConnection):
                 if unit.codec is not decoder.codec:
                     decoder = UnitDecoder(unit.codec)
                 frames = decoder.decode_unit(unit)
-                if has_frame and (unit.follows_loss or decoder.has_error) and time.monotonic() > warn_at_s:
-                    cause = "it has dropped packets" if unit.follows_loss else "they cannot be decoded"
+                if has_frame and (decoder.has_loss or decoder.has_error) and time.monotonic() > warn_at_s:
+                    cause = "it has dropped packets" if decoder.has_loss else "they cannot be decoded"
                     _logger.warning("%s: skipping damaged frames: %s", self._source, cause)
                     warn_at_s = time.monotonic() + _LOSS_MESSAGE_INTERVAL_S
                 for each in frames:
                     check_frame_size(self._source, each.frame.width, each.frame.height)
                 has_frame |= bool(frames)
-                if unit.is_keyframe and not has_frame:
-                    check_frame_size(self._source, *decoder.stated_size)
+                if unit.is_keyframe and not has_frame and decoder.parameters:
+                    check_frame_size(self._source, decoder.parameters.width, decoder.parameters.height)
                 self.stated_fps = float(decoder.context.framerate)
                 self._pixel_aspect_ratio = float(decoder.context.sample_aspect_ratio or 1)
                 self._idle_s = self._client.idle_s

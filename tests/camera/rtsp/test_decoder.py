@@ -87,6 +87,21 @@ def test_frames_after_a_loss_are_skipped_up_to_a_keyframe(codec, lost_index, res
     assert not decoder.is_reordered
 
 
+@pytest.mark.parametrize("codec", [H264, H265])
+def test_picture_that_a_relay_drops_without_a_gap_in_the_sequence_numbers(codec):
+    pictures = encode_pictures(codec)
+    decoder, results = decode_groups(codec, packetize_pictures(codec, pictures[:14] + pictures[15:]))
+    assert list_numbers(results) == [*range(14), *range(20, 40)]
+    assert not decoder.is_reordered
+
+
+@pytest.mark.parametrize("parameters", ["keyint=99", f"keyint=99:{B_FRAMES}"])
+def test_gaps_in_the_timestamps_alone_are_no_loss(parameters):
+    pictures = [(number + number // 4 * 3, units) for number, units in encode_pictures(H264, parameters)]
+    decoder, results = decode_groups(H264, packetize_pictures(H264, pictures))
+    assert list_numbers([*results, decoder.flush_frames()])[-37:] == list(range(3, 40))
+
+
 def test_intra_refresh_recovers_without_a_keyframe():
     groups = packetize_pictures(H264, encode_pictures(H264, "intra-refresh=1:ref=1"))
     del groups[5]

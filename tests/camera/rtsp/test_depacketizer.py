@@ -135,8 +135,9 @@ def test_packet_quirks(convert_packet):
     )
 
 
-def test_parameter_sets_with_the_previous_timestamp_and_a_marker():
-    groups = packetize_pictures(H264, encode_pictures())
+@pytest.mark.parametrize("markers", ["last", "none"])
+def test_parameter_sets_with_the_previous_timestamp_and_a_marker(markers):
+    groups = packetize_pictures(H264, encode_pictures(), markers=markers)
     for index in range(2):
         groups[10][index] = (
             groups[10][index][:1] + b"\xe0" + groups[10][index][2:4] + groups[9][0][4:12] + groups[10][index][12:]

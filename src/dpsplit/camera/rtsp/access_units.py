@@ -6,7 +6,7 @@ two earlier signs with that end, for every picture, and uses one of them as long
 1. The RTP marker bit. Some cameras never set it, and some set it on every slice.
 2. The number of slices, if all pictures have had the same.
 
-No sign is used before a keyframe and another picture have confirmed it, since their slices can differ.
+No sign is used before two pictures have confirmed it, nor for a keyframe before another keyframe has.
 Timestamps delimit nothing: cameras repeat them, and give parameter sets those of other pictures.
 """
 
@@ -18,9 +18,9 @@ from dpsplit.camera.rtsp.nal_units import Codec
 
 MAX_UNIT_BYTES = 2**24
 MAX_NAL_UNIT_COUNT = 4096  # of one picture
-_MAX_CONFIRMATION_COUNT = 30  # of pictures. A stream with periodic intra refresh has no keyframe.
+_CONFIRMATION_COUNT = 2  # of pictures
 _RECENT_STEP_COUNT = 4
-_MAX_STEP_FACTOR = 1.5  # of the shortest recent step between timestamps, below which no picture fits in between
+MAX_STEP_FACTOR = 1.5  # of the shortest recent step between timestamps, below which no picture fits in between
 
 
 class Stamp(NamedTuple):
@@ -45,7 +45,7 @@ class _EndSigns:
     def __init__(self) -> None:
         self._picture_count = 0
         self._has_keyframe = False
-        self._has_marker = False
+        self._has_missing_marker = False
         self._has_early_marker = False
         self._slice_counts: set[int] = set()
 
@@ -53,16 +53,16 @@ class _EndSigns:
         """Take a picture whose end is certain. Its first marker bit came after `marked_slice_count` slices, or 0."""
         self._picture_count += 1
         self._has_keyframe |= is_keyframe
-        self._has_marker |= marked_slice_count > 0
+        self._has_missing_marker |= marked_slice_count == 0
         self._has_early_marker |= 0 < marked_slice_count < slice_count
         self._slice_counts.add(slice_count)
 
-    def is_complete(self, slice_count: int, *, has_marker: bool) -> bool:
-        if self._picture_count < (2 if self._has_keyframe else _MAX_CONFIRMATION_COUNT):
+    def is_complete(self, slice_count: int, *, has_marker: bool, is_keyframe: bool) -> bool:
+        if self._picture_count < _CONFIRMATION_COUNT or (is_keyframe and not self._has_keyframe):
             return False
-        if self._has_marker and not self._has_early_marker:
-            return has_marker
-        return self._slice_counts == {slice_count}
+        if has_marker and not self._has_early_marker:
+            return True
+        return (self._has_early_marker or self._has_missing_marker) and self._slice_counts == {slice_count}
 
 
 class AccessUnitBuilder:
@@ -104,7 +104,7 @@ class AccessUnitBuilder:
             slice_count = len(self._picture.slices)
             if has_marker and not self._marked_slice_count:
                 self._marked_slice_count = slice_count
-            if self._signs.is_complete(slice_count, has_marker=has_marker):
+            if self._signs.is_complete(slice_count, has_marker=has_marker, is_keyframe=self._picture.is_keyframe):
                 self.finish_picture()
 
     def record_gap(self, *, is_inside_unit: bool) -> None:
@@ -145,7 +145,7 @@ class AccessUnitBuilder:
             self.finish_picture()
         if self._previous_picture:
             step = stamp.timestamp - self._previous_picture.stamp.timestamp
-            self._has_loss |= self._has_gap and not 0 < step < _MAX_STEP_FACTOR * min(self._steps, default=0)
+            self._has_loss |= self._has_gap and not 0 < step < MAX_STEP_FACTOR * min(self._steps, default=0)
             self._steps.append(step)
         is_keyframe = self.codec.get_type(unit) in self.codec.keyframe_types
         self._picture = AccessUnit(self.codec, self._headers, [unit], stamp, is_keyframe, self._has_loss)

@@ -4,6 +4,7 @@ The decoder starts with an SPS that allows no reordering. When a picture turns o
 with the camera's own SPS takes over for the rest of the connection.
 """
 
+import collections
 import contextlib
 import functools
 from typing import Any, NamedTuple
@@ -11,9 +12,9 @@ from typing import Any, NamedTuple
 import av
 from av.video.frame import PictureType
 
-from dpsplit.camera.rtsp.access_units import AccessUnit, Stamp
-from dpsplit.camera.rtsp.nal_units import Codec, join_nal_units
-from dpsplit.camera.rtsp.sequence_parameters import parse_sequence_parameters
+from dpsplit.camera.rtsp.access_units import MAX_STEP_FACTOR, AccessUnit, Stamp
+from dpsplit.camera.rtsp.nal_units import H264, Codec, join_nal_units
+from dpsplit.camera.rtsp.sequence_parameters import SequenceParameters, parse_sequence_parameters
 from dpsplit.camera.source import DECODER_OPTIONS
 
 _MAX_PARAMETER_SET_COUNT = 32
@@ -32,8 +33,10 @@ class UnitDecoder:
     def __init__(self, codec: Codec) -> None:
         self.codec = codec
         self.is_reordered = False
-        self.has_error = False  # since the first frame
-        self.stated_size = (0, 0)  # by the latest SPS
+        self.has_loss = False  # before the latest unit
+        self.has_error = False  # in the latest unit, after one that gave a frame
+        self.parameters: SequenceParameters | None = None  # of the latest SPS
+        self._recent_units = collections.deque[AccessUnit](maxlen=2)
         self._parse_sps = functools.lru_cache(_MAX_PARAMETER_SET_COUNT)(parse_sequence_parameters)
         self._parameter_sets: list[bytes] = []  # in the order of their latest arrival
         self._stamps: dict[int, tuple[Stamp, bool]] = {}  # of the units in the decoder, by their `pts`
@@ -47,8 +50,11 @@ class UnitDecoder:
     def decode_unit(self, unit: AccessUnit) -> list[DecodedFrame]:
         """Return frames in presentation order. After a loss, the decoder returns none until it has recovered."""
         self._record_parameter_sets(unit)
-        if unit.follows_loss:
+        self.has_loss = unit.follows_loss or self._lacks_reference(unit)
+        self.has_error = False
+        if self.has_loss:
             self._restart_decoder()
+        self._recent_units.append(unit)
         self._unit_count += 1
         if unit.is_entry_point:
             self._replay_units = [(self._unit_count, unit)]
@@ -66,11 +72,22 @@ class UnitDecoder:
     def flush_frames(self) -> list[DecodedFrame]:
         return self._attach_stamps(self._decode_packet(None) or [])
 
+    def _lacks_reference(self, unit: AccessUnit) -> bool:
+        """A relay can drop a picture before it numbers the packets. Faulty frame numbers alone are no loss."""
+        if unit.is_keyframe or len(self._recent_units) < 2 or not self.parameters:
+            return False
+        earlier, previous = self._recent_units
+        previous_step = previous.stamp.timestamp - earlier.stamp.timestamp
+        has_gap = unit.stamp.timestamp - previous.stamp.timestamp > MAX_STEP_FACTOR * previous_step
+        return has_gap and self.parameters.is_reference_missing(previous.slices[0], unit.slices[0])
+
     def _shows_reordering(self, unit: AccessUnit, frames: list[av.VideoFrame] | None) -> bool:
         """FFmpeg drops a picture of H.264 that is out of order, and returns one of H.265."""
         if self._latest_timestamp is None or frames is None:
             return False
-        return not frames or (frames[0].pict_type == PictureType.B and unit.stamp.timestamp < self._latest_timestamp)
+        if not frames:
+            return self.codec is H264
+        return frames[0].pict_type == PictureType.B and unit.stamp.timestamp < self._latest_timestamp
 
     def _allow_reordering(self) -> list[av.VideoFrame]:
         self.is_reordered = True
@@ -118,7 +135,7 @@ class UnitDecoder:
         parameters = self._parse_sps(self.codec, header)
         if not parameters:
             return header
-        self.stated_size = (parameters.width, parameters.height)
+        self.parameters = parameters
         return header if self.is_reordered else parameters.unit_without_reordering
 
     def _decode_packet(self, packet: "av.Packet[Any] | None") -> list[av.VideoFrame] | None:

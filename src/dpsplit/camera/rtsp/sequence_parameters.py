@@ -1,4 +1,4 @@
-"""Rewrites a sequence parameter set (SPS), so that the decoder returns each picture at once.
+"""Reads a sequence parameter set (SPS), and rewrites it so that the decoder returns each picture at once.
 
 An SPS states how many pictures may be reordered, and the decoder holds that many even if the stream reorders none.
 FFmpeg has no option against that. The field names are those of H.264 (7.3.2.1, E.1) and H.265 (7.3.2.2, 7.3.3).
@@ -11,6 +11,9 @@ from dpsplit.camera.rtsp.nal_units import H264, Codec
 
 _MAX_SIZE_BYTES = 4096
 _MAX_GOLOMB_PREFIX_BITS = 32
+_MAX_SLICE_PREFIX_BYTES = 12  # up to the end of frame_num
+_MAX_FRAME_NUMBER_BITS = 16
+_H264_REFERENCE_MASK = 0x60  # nal_ref_idc
 _H264_CHROMA_PROFILES = (44, 83, 86, 100, 110, 118, 122, 128, 134, 135, 138, 139, 244)
 _H265_PROFILE_BITS = 88
 _H265_LEVEL_BITS = 8
@@ -21,6 +24,24 @@ class SequenceParameters(NamedTuple):
     width: int  # before cropping
     height: int
     unit_without_reordering: bytes
+    frame_number_size_bits: int = 0  # of H.264's frame_num, or 0 if a gap in it means no loss
+
+    def is_reference_missing(self, previous_slice: bytes, next_slice: bytes) -> bool:
+        """Take slices of two successive pictures, of which the second is no keyframe.
+
+        FFmpeg conceals a missing picture of H.264 without any sign. It drops the pictures that need one of H.265.
+        """
+        try:
+            step = self._read_frame_number(next_slice) - self._read_frame_number(previous_slice)
+        except EOFError:
+            return False
+        max_step = 1 if previous_slice[0] & _H264_REFERENCE_MASK else 0
+        return step % 2**self.frame_number_size_bits > max_step
+
+    def _read_frame_number(self, unit: bytes) -> int:
+        reader = _BitReader(unit[1:_MAX_SLICE_PREFIX_BYTES])
+        reader.skip_golombs(3)  # first_mb_in_slice, slice_type and pic_parameter_set_id
+        return reader.read_bits(self.frame_number_size_bits)
 
 
 def parse_sequence_parameters(codec: Codec, unit: bytes) -> SequenceParameters | None:
@@ -73,7 +94,7 @@ def _parse_h264(reader: _BitReader) -> SequenceParameters:
     reader.read_golomb()  # seq_parameter_set_id
     if profile in _H264_CHROMA_PROFILES:
         _skip_h264_chroma_fields(reader)
-    reader.read_golomb()  # log2_max_frame_num_minus4
+    frame_number_size_bits = min(reader.read_golomb() + 4, _MAX_FRAME_NUMBER_BITS)
     order_count_type = reader.read_golomb()
     if order_count_type == 0:
         reader.read_golomb()  # log2_max_pic_order_cnt_lsb_minus4
@@ -82,7 +103,8 @@ def _parse_h264(reader: _BitReader) -> SequenceParameters:
         reader.skip_golombs(2)
         reader.skip_golombs(reader.read_golomb())  # offset_for_ref_frame
     reference_count = reader.read_golomb()
-    reader.read_bits(1)  # gaps_in_frame_num_value_allowed_flag
+    if reader.read_bits(1):  # gaps_in_frame_num_value_allowed_flag
+        frame_number_size_bits = 0
     width = 16 * (reader.read_golomb() + 1)
     height = 16 * (reader.read_golomb() + 1)
     if not reader.read_bits(1):  # frame_mbs_only_flag
@@ -97,7 +119,7 @@ def _parse_h264(reader: _BitReader) -> SequenceParameters:
         prefix = reader.bits[: reader.position - 1] + "1" + "0" * 8
     # bitstream_restriction_flag, no limits on vectors or sizes, max_num_reorder_frames = 0, max_dec_frame_buffering
     restriction = "11" + _encode_golombs(0, 0, 15, 15, 0, reference_count)
-    return SequenceParameters(width, height, _build_unit(prefix + restriction + "1"))
+    return SequenceParameters(width, height, _build_unit(prefix + restriction + "1"), frame_number_size_bits)
 
 
 def _skip_h264_chroma_fields(reader: _BitReader) -> None:
