@@ -357,6 +357,19 @@ def test_every_frame_is_released_over_a_slow_link_and_the_edge_is_kept(round_tri
     assert not world.list_actions(transitions.CloseSession) and world.machine.sessions.state is State.STEADY
 
 
+def test_nothing_is_sent_between_the_noise_and_its_release():
+    world = World().go_online()
+    world.run_frames(3)
+    world.now_s += 0.9  # a heartbeat is overdue
+    request_count = len(world.requests)
+    world.capture_frame()
+    world.give_input(transitions.TimerExpired())
+    world.advance_clock(WAIT_S - 1e-6)
+    assert len(world.requests) == request_count
+    world.advance_clock(2e-6)
+    assert world.requests[request_count][1].kind == Kind.RELEASE
+
+
 def test_announced_slot_replaces_the_timer_unless_it_fails_to_come():
     world = World().go_online()
     world.run_frames(3)

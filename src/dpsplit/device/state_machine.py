@@ -58,6 +58,7 @@ class DeviceStateMachine:
         "_next_slot_s",
         "_now_s",
         "_queue",
+        "_quiet_until_s",
         "_released_at_s",
         "_reply_sequence",
         "_reserve_check_interval",
@@ -97,6 +98,7 @@ class DeviceStateMachine:
         self._max_gap_s = max(_MIN_IDLE_DURATION_S, 3 / limits.fps)
         self._slot_at_s = now_s
         self._next_slot_s = -math.inf
+        self._quiet_until_s = -math.inf
         self._released_at_s = now_s
         self._idle_reported_at_s = now_s
         self._idle_reason = Reason.STARTING
@@ -107,6 +109,8 @@ class DeviceStateMachine:
     @property
     def timer_s(self) -> float:
         timer_s = self.sessions.timer_s
+        if timer_s < self._quiet_until_s:
+            timer_s = self._quiet_until_s
         for slot in self._queue.slots:
             if slot.timer_s < timer_s:
                 timer_s = slot.timer_s
@@ -139,7 +143,7 @@ class DeviceStateMachine:
     def _run_timers(self, now_s: float) -> None:
         if self._queue.slots:
             self._queue.run_timers(now_s)
-        if self.sessions.timer_s <= now_s:
+        if self.sessions.timer_s <= now_s and self._quiet_until_s <= now_s:
             self.sessions.run_timers(now_s)
             self._report_idle_reason()
 
@@ -208,7 +212,9 @@ class DeviceStateMachine:
         now_s = self._now_s
         self._slot_at_s = now_s
         self._next_slot_s = due.next_slot_s
-        if self._queue.slots or self.sessions.timer_s <= now_s:
+        if due.send_at_s > now_s:  # a datagram that left now would show how long the cells and the noise took
+            self._quiet_until_s = due.send_at_s
+        elif self._queue.slots or self.sessions.timer_s <= now_s:
             self._run_timers(now_s)
         if due.timestamp_s > self._timestamp_s:
             self._timestamp_s = due.timestamp_s
