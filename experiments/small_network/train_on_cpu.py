@@ -31,7 +31,7 @@ from train_on_gpu import (
 
 from dpsplit.common.child_process import set_parent_death_signal
 from dpsplit.pretraining import loss, objective
-from dpsplit.pretraining.arithmetic import Arithmetic
+from dpsplit.pretraining.arithmetic import HIDDEN_RANGE, Arithmetic
 from dpsplit.pretraining.examples import generate_examples
 from dpsplit.pretraining.network import convert_codes
 from dpsplit.pretraining.replicas import run_replicas
@@ -41,14 +41,25 @@ HINT_CODES_PER_UNIT = 20
 REPORT_STEP_COUNT = 400
 
 
-def compute_outputs(network, image, motion):
+class UnclampedArithmetic(Arithmetic):
+    """Omits the rarely reached limits of the int8 ranges, which saves a fifth of a step."""
+
+    def convolve(self, layer, maps, output_range=HIDDEN_RANGE):
+        return layer(maps).relu_() if output_range == HIDDEN_RANGE else layer(maps)
+
+    def add(self, first, second, output_range=HIDDEN_RANGE):
+        return (first + second).relu_() if output_range == HIDDEN_RANGE else first + second
+
+
+def compute_outputs(network, image, motion, is_clamped=True):
+    arithmetic = Arithmetic() if is_clamped else UnclampedArithmetic()
     with torch.autocast("cpu", torch.bfloat16):
         inputs = (
             convert_codes(codes, value_range, torch.bfloat16)
             for codes, value_range in zip((image, motion), network.input_ranges.values(), strict=True)
         )
-        stages = network.compute_stages(Arithmetic(), *inputs)
-        return stages, network.compute_predictions(Arithmetic(), stages)[:, : 4 + CLASS_COUNT].float()
+        stages = network.compute_stages(arithmetic, *inputs)
+        return stages, network.compute_predictions(arithmetic, stages)[:, : 4 + CLASS_COUNT].float()
 
 
 @torch.no_grad()
@@ -146,7 +157,7 @@ def main():
     start_s, start_fraction = time.monotonic(), float(modules.fraction)
 
     def compute_losses(modules, frames, teacher, teacher_stages):
-        stages, predictions = compute_outputs(modules["small"], frames.images["small"], frames.motion)
+        stages, predictions = compute_outputs(modules["small"], frames.images["small"], frames.motion, modules.fraction > 0.8)
         hint_loss = 0
         for hint, maps, codes in zip(modules["hints"], stages[1:], teacher_stages, strict=True):
             with torch.autocast("cpu", torch.bfloat16):  # The features of a mirrored frame are not the mirrored ones.
