@@ -157,7 +157,9 @@ def main():
     start_s, start_fraction = time.monotonic(), float(modules.fraction)
 
     def compute_losses(modules, frames, teacher, teacher_stages):
-        stages, predictions = compute_outputs(modules["small"], frames.images["small"], frames.motion, modules.fraction > 0.8)
+        stages, predictions = compute_outputs(
+            modules["small"], frames.images["small"], frames.motion, modules.fraction > 0.8
+        )
         hint_loss = 0
         for hint, maps, codes in zip(modules["hints"], stages[1:], teacher_stages, strict=True):
             with torch.autocast("cpu", torch.bfloat16):  # The features of a mirrored frame are not the mirrored ones.
@@ -165,9 +167,10 @@ def main():
                 estimate = hint(maps.permute(0, 2, 3, 1)[: arguments.batch_size : 2].permute(0, 3, 1, 2))
             expected = codes[::2].permute(0, 3, 1, 2) / HINT_CODES_PER_UNIT
             hint_loss += F.mse_loss(estimate.float(), expected) / expected.square().mean()
-        label_loss = loss.compute_detection_losses(predictions[:1].detach(), frames.targets[:1]).mean()
-        detection_loss, identity_loss = objective.compute_network_losses(predictions, frames, teacher)
-        detection_loss = detection_loss + CYCLIST_WEIGHT * compute_cyclist_loss(predictions, frames.targets)
+        fitted = modules["small"].remove_offset(predictions)
+        label_loss = loss.compute_detection_losses(fitted[:1].detach(), frames.targets[:1]).mean()
+        detection_loss, identity_loss = objective.compute_network_losses(modules["small"], predictions, frames, teacher)
+        detection_loss = detection_loss + CYCLIST_WEIGHT * compute_cyclist_loss(fitted, frames.targets)
         return torch.stack([detection_loss, identity_loss, hint_loss, label_loss])
 
     def apply_gradients(fraction):

@@ -214,9 +214,10 @@ def main():
             F.mse_loss(estimate.float(), maps.detach().float()) / maps.detach().float().square().mean()
             for estimate, maps in zip(estimates, stages[0][1:], strict=True)
         )
-        large_losses = objective.compute_network_losses(teacher, frames)
-        small_losses = objective.compute_network_losses(student, frames, teacher.detach())
+        large_losses = objective.compute_network_losses(large, teacher, frames)
+        small_losses = objective.compute_network_losses(small, student, frames, teacher.detach())
         label_loss = loss.compute_detection_losses(student.detach(), frames.targets).mean()
+        student = small.remove_offset(student)
         detection_loss = small_losses.detection + CYCLIST_WEIGHT * compute_cyclist_loss(student, frames.targets)
         return torch.stack([*large_losses, detection_loss, small_losses.identity, hint_loss, label_loss])
 

@@ -143,6 +143,7 @@ class DetectorNetwork(nn.Module):
     name: ClassVar[NetworkName]
     input_ranges: ClassVar[Mapping[str, Range]]
     trainable_layers: ClassVar[tuple[str, ...]]  # those that rounds train
+    logit_offset: ClassVar[float] = 0.0  # by which its class logits exceed those that the detection loss fits
     fine: _Level
     middle: _Level
     coarse: _Level
@@ -165,13 +166,17 @@ class DetectorNetwork(nn.Module):
         _, fine_predictions = self.fine(arithmetic, stages[0], maps)
         return arithmetic.join_positions([fine_predictions, middle_predictions, coarse_predictions])
 
+    def remove_offset(self, predictions: Tensor) -> Tensor:
+        boxes, logits = predictions.tensor_split([BOX_VALUE_COUNT], 1)
+        return torch.cat([boxes, logits - self.logit_offset], 1)
+
     def compute_loss(self, arrays: Mapping[str, Tensor]) -> Tensor:
         """Return the loss of one example of `detector.gradients`."""
         inputs = (
             convert_codes(arrays[name], value_range, torch.float32).permute(0, 3, 1, 2)
             for name, value_range in self.input_ranges.items()
         )
-        predictions = self(Arithmetic(), *inputs)
+        predictions = self.remove_offset(self(Arithmetic(), *inputs))
         return compute_detection_losses(predictions, arrays["targets"], arrays["negative_weights"][:, None]).sum()
 
     @torch.no_grad()
@@ -241,6 +246,7 @@ class SmallNetwork(DetectorNetwork):
     name = "small"
     input_ranges: ClassVar = {"image": _MOTION_RANGE, "motion": _MOTION_RANGE}
     trainable_layers = _PYRAMID_LAYERS
+    logit_offset = 0.5  # It is less certain than the large one, and the edge forms no track from low scores.
 
     def __init__(self, class_slot_count: int = count_class_slots(1)) -> None:
         super().__init__(class_slot_count)

@@ -138,11 +138,14 @@ def convert_inputs(network: DetectorNetwork, frames: Frames) -> list[Tensor]:
     ]
 
 
-def compute_network_losses(predictions: Tensor, frames: Frames, teacher_predictions: Tensor | None = None) -> Losses:
+def compute_network_losses(
+    network: DetectorNetwork, predictions: Tensor, frames: Frames, teacher_predictions: Tensor | None = None
+) -> Losses:
     """Return the mean losses of a frame. With `teacher_predictions`, they are half of the detection's target."""
-    detection_losses = compute_detection_losses(predictions, frames.targets)
+    fitted = network.remove_offset(predictions)
+    detection_losses = compute_detection_losses(fitted, frames.targets)
     if teacher_predictions is not None:
-        detection_losses = (detection_losses + compute_distillation_losses(predictions, teacher_predictions)) / 2
+        detection_losses = (detection_losses + compute_distillation_losses(fitted, teacher_predictions)) / 2
     identity_losses = compute_identity_losses(predictions[: frames.pair_count], predictions[-frames.pair_count :])
     return Losses(detection_losses.mean(), identity_losses.mean())
 
@@ -153,6 +156,6 @@ def compute_losses(networks: Sequence[DetectorNetwork], batch: Batch, dtype: tor
     with torch.autocast("cpu", enabled=dtype == torch.bfloat16):
         predictions = [network(Arithmetic(), *convert_inputs(network, frames)).float() for network in networks]
     return [
-        compute_network_losses(values, frames, predictions[0].detach() if index else None)
-        for index, values in enumerate(predictions)
+        compute_network_losses(network, values, frames, predictions[0].detach() if index else None)
+        for index, (network, values) in enumerate(zip(networks, predictions, strict=True))
     ]
