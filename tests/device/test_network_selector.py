@@ -25,6 +25,11 @@ def test_steady_board_keeps_the_choice_of_the_fixed_input(large_time_s, fps, exp
     assert set(list_choices(selector, lambda _: large_time_s, 100)) == {expected}
 
 
+def test_cameras_of_one_core_share_the_limit():
+    names = [NetworkSelector(large_time_s=0.008, fps=FPS, cameras_per_core=count).name for count in (2, 3)]
+    assert names == ["large", "small"]
+
+
 def test_load_at_the_start_does_not_keep_the_small_network():
     names = list_choices(NetworkSelector(large_time_s=0.1, fps=FPS), lambda _: 0.005, 10)
     assert names[0] == "small" and set(names[3 * FPS :]) == {"large"}

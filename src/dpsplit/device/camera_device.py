@@ -101,7 +101,9 @@ class CameraDevice:
         self._work_s = _measure_work_s(benchmark_detector, frame_count)
         selector = None
         if camera.network == "auto" and (is_live or not camera.is_recording):  # A recording's frames can wait.
-            selector = NetworkSelector(large_time_s=self._work_s / 2, fps=camera.view.fps)
+            selector = NetworkSelector(
+                large_time_s=self._work_s / 2, fps=camera.view.fps, cameras_per_core=camera.cameras_per_core
+            )
         self._processor = FrameProcessor(detector, log_prefix, selector)
         self._model_work = ModelWork(self._processor, graphs, camera, lambda message: self._send_message(message))
         self._results = ResultQueue(

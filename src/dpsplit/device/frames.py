@@ -38,6 +38,7 @@ class Camera:
     awaits_results: bool = False  # the source gives a frame only after the previous frame's result
     label_directory: Path | None = None
     network: NetworkChoice = "auto"
+    cameras_per_core: float = 1.0  # of its service, and at least 1
 
     def extend_frame_limit(self, frame_limit: int) -> int:
         """Return a limit that covers the same frames in a copy that also has the hidden and the absent frames."""

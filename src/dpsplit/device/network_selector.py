@@ -23,8 +23,9 @@ _MAX_RETURN_DELAY_S = 1800.0
 class NetworkSelector:
     """`name` is the network for the next frame. `large_time_s` is a detection's duration on the fixed input."""
 
-    def __init__(self, *, large_time_s: float, fps: float) -> None:
-        self._max_time_s = min(_MAX_DETECTION_TIME_S, _MAX_PERIOD_FRACTION / fps)
+    def __init__(self, *, large_time_s: float, fps: float, cameras_per_core: float = 1) -> None:
+        # If the cameras of one core capture at the same time, the last one waits for all others.
+        self._max_time_s = min(_MAX_DETECTION_TIME_S, _MAX_PERIOD_FRACTION / fps) / cameras_per_core
         self.name: NetworkName = "large" if large_time_s <= self._max_time_s else "small"
         self._durations_s: collections.deque[float] = collections.deque(maxlen=_WINDOW_FRAME_COUNT)
         self._return_delay_s = _MIN_RETURN_DELAY_S

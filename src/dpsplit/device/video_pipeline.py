@@ -92,6 +92,7 @@ class VideoJob:
     max_frame_count: int | None = None
     label_directory: Path | None = None
     network: NetworkChoice = "auto"
+    cameras_per_core: float = 1.0
     output_path: Path | None = None
     feed_path: Path | None = None
     video_path: Path | None = None
@@ -154,6 +155,7 @@ class VideoPipeline:
             plan=job.plan,
             label_directory=job.label_directory,
             network=job.network,
+            cameras_per_core=job.cameras_per_core,
         )
         self._runtime = runtime
         self._job = job

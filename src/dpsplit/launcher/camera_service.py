@@ -13,6 +13,7 @@ from typing import NamedTuple, TypeVar
 from dpsplit.camera.reconnection import ReconnectionBackoff
 from dpsplit.camera.source import TruncatedRecordingError, parse_source
 from dpsplit.common.errors import DpsplitError, UnavailableError
+from dpsplit.common.parallel import count_cores
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.cameras import CameraSettings
 from dpsplit.device.link_connection import LinkConnection, run_with_link
@@ -31,15 +32,17 @@ class ServedCamera(NamedTuple):
     configuration_path: Path
     calibration_path: Path | None
     edge_name: str | None
+    cameras_per_core: float = 1.0
 
 
 async def run_cameras(cameras: Sequence[ServedCamera]) -> None:
     """Return when every source has ended. Raise DpsplitError if a file or a recording has not played to its end."""
 
     async def run_camera(camera: ServedCamera, link: LinkConnection) -> None:
-        if not await _supervise_camera(camera, link):
+        if not await _supervise_camera(camera._replace(cameras_per_core=cameras_per_core), link):
             failed_names.append(camera.settings.name)
 
+    cameras_per_core = max(1.0, len(cameras) / count_cores())
     failed_names: list[str] = []
     await run_with_link(lambda link: run_concurrently(*(run_camera(camera, link) for camera in cameras)))
     if failed_names:
@@ -89,6 +92,7 @@ async def _wait_for_job(camera: ServedCamera) -> VideoJob:
         edge_name=camera.edge_name,
         max_fps=settings.fps,
         network=settings.network,
+        cameras_per_core=camera.cameras_per_core,
         label_directory=settings.label_directory,
         output_path=settings.output,
         feed_path=settings.feed_output,
