@@ -92,10 +92,10 @@ def list_classes(rows):
     return LAYOUT.grid.class_indexes[LAYOUT.grid.decode_cells(cells[cells >= 0].astype(np.intp), 1)[1]]
 
 
-def test_near_head_is_no_object():
-    head = (112, 50, 148, 95, 0.8, 2)
-    assert list_classes([(*NEAR_PERSON, 0.5, 0), head]).tolist() == [0] * 300
-    assert list_classes([head]).tolist() == [2] * 300
+@pytest.mark.parametrize("part", [(112, 50, 148, 95, 0.8, 2), (90, 110, 170, 170, 0.7, 2)], ids=["head", "torso"])
+def test_part_of_a_near_person_is_no_object(part):
+    assert list_classes([(*NEAR_PERSON, 0.6, 0), part]).tolist() == [0] * 300
+    assert list_classes([part]).tolist() == [2] * 300
 
 
 @pytest.mark.parametrize("box", [(120, 110, 150, 170), (92, 55, 104, 95)], ids=["in front", "further back"])
@@ -104,8 +104,8 @@ def test_person_inside_a_near_box_is_emitted(box):
 
 
 def test_near_box_hides_its_score_and_a_minority_class():
-    assert set(count_cells([(*NEAR_PERSON, 0.45, 0)])) == {1}
-    assert count_cells([(*PERSON, 0.45, 0)]).mean() == pytest.approx(0.5, abs=0.06)
+    assert set(count_cells([(*NEAR_PERSON, 0.56, 0)])) == {1}
+    assert count_cells([(*PERSON, 0.56, 0)]).mean() == pytest.approx(0.88, abs=0.04)
     assert list_classes([(*NEAR_PERSON, 0.9, 0), (*NEAR_PERSON, 0.7, 1)]).mean() < 0.05
     assert list_classes([(*PERSON, 0.9, 0), (*PERSON, 0.7, 1)]).mean() > 0.1
 

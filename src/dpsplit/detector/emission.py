@@ -6,8 +6,8 @@ candidates suppress each other in a random order and at a random overlap, a surv
 that is smooth in the score, and its box gets secret jitter.
 
 Close to the camera, another head is no small change. The detector can take it for an object of its own, and it changes
-its person's score, class and box. So a near box suppresses the boxes of its head, is emitted at a lower score, takes
-the majority's class more often, and drifts. journal/door-leak.md has the gain of each.
+its person's score, class and box. So a near box suppresses those of its head and torso, is emitted at a lower score,
+takes the majority's class more often, and drifts. journal/door-leak.md has the gain of each.
 """
 
 import functools
@@ -35,14 +35,17 @@ MAX_CANDIDATE_COUNT = 160
 SCORE_RANGE = (0.25, 0.65)  # the emission probability rises from 0 to 1
 OVERLAP_RANGE = (0.45, 0.7)  # the probability that two candidates compete rises from 0 to 1
 NEAR_EXTENT_RANGE = (45.0, 75.0)  # a box's nearness rises from 0 to 1
-_NEAR_FULL_SCORE = 0.45  # replaces the end of `SCORE_RANGE` for a near box
+_NEAR_FULL_SCORE = 0.55  # replaces the end of `SCORE_RANGE` for a near box
 _NEAR_CLASS_EXPONENT = 3  # a near candidate's weight is multiplied by this power of its class's share of the weights
-# A head's candidate is suppressed by the product of these ramps.
+# A candidate is suppressed as a part of a body by the product of these ramps, and of a head's or a torso's.
 _BODY_EXTENT_RANGE = (35.0, 55.0)
 _BODY_SCORE_RANGE = (0.22, 0.32)
-_HEAD_INSIDE_RANGE = (0.5, 0.75)  # the share of its area that lies in the body's box
+_PART_INSIDE_RANGE = (0.5, 0.75)  # the share of its area that lies in the body's box
+_PART_ASPECT_RANGE = (0.35, 0.45)  # width / height; a person further back is narrower
 _HEAD_CLEARANCE_RANGE = (0.1, 0.25)  # from its bottom to the body's, relative to the body's height
-_HEAD_ASPECT_RANGE = (0.35, 0.45)  # width / height; a person further back is narrower
+_TORSO_CLEARANCE_RANGE = (0.15, 0.27)  # from the body's top to its own, relative to the body's height
+_TORSO_WIDTH_RANGE = (0.6, 0.75)  # relative to the body's
+_TORSO_SCORE_RANGE = (0.5, 0.7)  # the body's score, relative to its own
 _SMALL_EXTENT = 10  # The grid hardly separates smaller objects, so their share of a full clip falls steeply.
 _MAX_CORNERS = (FRAME_WIDTH, FRAME_HEIGHT) * 2
 
@@ -102,11 +105,23 @@ def _select_candidates(candidates: Array, stillness: Array) -> Array:
 
 
 @compile_inline
-def _compare_candidates(fields: Array) -> tuple[Array, Array, Array]:
-    """Return the rivalries, each candidate's extent, and its score's margin, less its share of being a head.
+def _measure_part(fields: Array, index: int, body: int) -> float:
+    """Return, from 0 to 1, how well a candidate within `body` fits its head or its torso.
 
-    An object in front of a large one reaches as far down as it. One that ends higher up would be hidden behind it.
+    A separate object in front of `body` reaches as far down as it, and is usually narrower.
     """
+    body_width = max(fields[2, body] - fields[0, body], 1)
+    body_height = max(fields[3, body] - fields[1, body], 1)
+    head_share = ramp_value((fields[3, body] - fields[3, index]) / body_height, _HEAD_CLEARANCE_RANGE)
+    torso_share = ramp_value((fields[1, index] - fields[1, body]) / body_height, _TORSO_CLEARANCE_RANGE)
+    torso_share *= ramp_value((fields[2, index] - fields[0, index]) / body_width, _TORSO_WIDTH_RANGE)
+    torso_share *= ramp_value(fields[4, body] / fields[4, index], _TORSO_SCORE_RANGE)
+    return max(head_share, torso_share)
+
+
+@compile_inline
+def _compare_candidates(fields: Array) -> tuple[Array, Array, Array]:
+    """Return the rivalries, each candidate's extent, and its score's margin, less its share of being a body part."""
     count = fields.shape[1]
     inverse_roots = np.empty(count, float32)  # of the areas
     extents = np.empty(count, float32)  # a side counts as at least 1 here
@@ -131,14 +146,13 @@ def _compare_candidates(fields: Array) -> tuple[Array, Array, Array]:
             overlaps[other] = width * height * inverse_roots[index] * inverse_roots[other]
             rivalries[index, other] = ramp_value(overlaps[other], OVERLAP_RANGE)
         rivalries[index, index] = 1
-        head_share = 0.0
+        part_share = 0.0
         for body in range(count):
-            if body_shares[body]:
-                share = body_shares[body] * ramp_value((fields[3, body] - y1) / heights[body], _HEAD_CLEARANCE_RANGE)
-                share *= ramp_value(overlaps[body] * extents[body] / extents[index], _HEAD_INSIDE_RANGE)
-                head_share = max(head_share, share)
-        head_share *= ramp_value(max(x1 - x0, 1) / heights[index], _HEAD_ASPECT_RANGE)
-        margins[index] = (fields[4, index] - MIN_CANDIDATE_SCORE) * (1 - head_share)
+            if body_shares[body] and overlaps[body]:
+                inside_share = ramp_value(overlaps[body] * extents[body] / extents[index], _PART_INSIDE_RANGE)
+                part_share = max(part_share, body_shares[body] * inside_share * _measure_part(fields, index, body))
+        part_share *= ramp_value(max(x1 - x0, 1) / heights[index], _PART_ASPECT_RANGE)
+        margins[index] = (fields[4, index] - MIN_CANDIDATE_SCORE) * (1 - part_share)
     return rivalries, extents, margins
 
 
