@@ -116,6 +116,7 @@ def measure_case(case: Case, arguments: argparse.Namespace, output_directory: Pa
     video_path, results_path, feed_path = (output_directory / name for name in ("video.mp4", "r.jsonl", "f.jsonl"))
     video = write_video(case, arguments.data_directory / camera.file_name, video_path)
     command = [sys.executable, "-m", "dpsplit", "detect", video_path, "--output", results_path]
+    command += ["--network", arguments.network]
     command += ["--feed-output", feed_path, *(["--model", arguments.model] if arguments.model else [])]
     subprocess.run(command, capture_output=True, text=True, check=True, timeout=1800)
     results, feed = read_lines(results_path), read_lines(feed_path)
@@ -145,6 +146,7 @@ def main() -> None:
     parser.add_argument("--camera", action="append", choices=CAMERAS, help="default: each one whose video exists")
     parser.add_argument("--variant", action="append", choices=VARIANTS, help="default: all")
     parser.add_argument("--model", type=Path, help="default: the packaged model")
+    parser.add_argument("--network", choices=("auto", "small", "large"), default="auto")
     parser.add_argument("--jobs", type=int, default=max(1, count_cores() // 2), help="cases that run at a time")
     parser.add_argument("--json", action="store_true")
     arguments = parser.parse_args()

@@ -9,6 +9,7 @@ import pytest
 
 from dpsplit.camera.video import parse_source, probe_source, read_frames
 from dpsplit.detector.metrics import compute_accuracy
+from dpsplit.detector.model import build_model, load_packaged_model
 from dpsplit.scenes.clips import SceneSettings, render_clip
 from dpsplit.scenes.sprites import CLASS_NAMES
 from tests.support.command import read_results, run_command, start_command, wait_for_text
@@ -102,6 +103,23 @@ def test_feed_output_has_the_boxes_and_tracks_of_the_released_frames(tmp_path):
     assert 192 < max(track["y1"] for track in tracks) <= 384
     result_track_ids = {box["track_id"] for result in results for box in result["boxes"] if "track_id" in box}
     assert result_track_ids & {track["track_id"] for track in tracks}
+
+
+def test_network_option_selects_the_network_and_is_refused_for_a_model_without_it(tmp_path):
+    frames = render_clip(SceneSettings(seed=3, frame_count=60, condition="day")).frames[::3]
+    arguments = ("detect", write_video(tmp_path / "street.mp4", frames, fps=5), "--output", tmp_path / "results.jsonl")
+    model = load_packaged_model()
+    # Its large network finds nothing.
+    weights = {
+        name: np.full_like(model.weights[name], -20)
+        for name in ("fine.output.bias", "middle.output.bias", "coarse.output.bias")
+    }
+    (tmp_path / "model").write_bytes(build_model(model.weights | weights, model.spec, {}).content)
+    run_command(*arguments, "--model", tmp_path / "model", "--network", "small")
+    assert any(result["boxes"] for result in read_results(tmp_path / "results.jsonl"))
+    (tmp_path / "model").write_bytes(model.select_network("large").content)
+    process = run_command(*arguments, "--model", tmp_path / "model", "--network", "small", expected_status=2)
+    assert "has no small network" in process.stderr
 
 
 def test_earlier_calibration_and_options_still_work_and_the_face_size_gives_a_notice(tmp_path):

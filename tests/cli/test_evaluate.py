@@ -20,6 +20,12 @@ def test_noise_reaches_the_edge_result_and_no_baseline():
     assert noisy_report["noise_free"]["map50"] > 0.5
 
 
+def test_each_network_is_evaluated():
+    small, large = (run_evaluation("--clip-count", 2, "--network", name) for name in ("small", "large"))
+    assert (small["network"], large["network"]) == ("small", "large")
+    assert 0.5 < small["local"]["map50"] != large["local"]["map50"]
+
+
 def test_dataset_is_scored_by_class_name(tmp_path):
     names = ("Pedestrian", "rider", "VEHICLE")
     path = write_synthetic_yolo_dataset(tmp_path, clip_count=4, frame_count=8, class_names=names)
