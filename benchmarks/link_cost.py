@@ -39,7 +39,6 @@ def answer_heartbeats(machine, actions, now_s):
 
 def start_machine():
     machine = state_machine.DeviceStateMachine(MODEL, LIMITS, is_recorded=False, now_s=0)
-    machine.reports_controller_calls = False
     machine.handle_input(transitions.IncarnationOpened(1, 0), 0)
     response = ReserveBudgetResponse(Signed(b"", b""), GRANTED_TOTAL, 10**9)
     machine.handle_input(transitions.GrantReceived(machine.budget.build_request(None), response, GRANTED_TOTAL, 1e9), 0)
@@ -57,7 +56,7 @@ def measure_frame_time_s(device_count, frame_count):
             now_s = index / FPS + position * 1e-9  # as in a fleet, no two devices share a time's object
             due = transitions.SlotDue(index, now_s, now_s - WAIT_S, now_s, get_no_cells, 0, 0, now_s + 1 / FPS)
             actions = machine.handle_input(due, now_s)
-            if machine.timer_s < now_s + ROUND_TRIP_S or len(actions) > 2:
+            if machine.timer_s < now_s + ROUND_TRIP_S or len(actions) > 3:
                 answer_heartbeats(machine, actions, now_s)
         reply = build_reply(Kind.RELEASE, index)
         for machine in machines:

@@ -68,7 +68,6 @@ class DeviceStateMachine:
         "budget",
         "latest_slot",
         "model",
-        "reports_controller_calls",
         "sessions",
         "training_times_s",
     )
@@ -102,7 +101,6 @@ class DeviceStateMachine:
         self._released_at_s = now_s
         self._idle_reported_at_s = now_s
         self._idle_reason = Reason.STARTING
-        self.reports_controller_calls = True  # as `CostChosen` and `ScoresObserved`
         self.latest_slot = PendingSlot(-1, 0, None)
         self.training_times_s: list[float] = []  # the earliest time of each frame that the trainer still needs
 
@@ -299,9 +297,12 @@ class DeviceStateMachine:
         cost = self._controller.choose_cost(
             max_cost=max_cost, remaining_budget=remaining_budget, remaining_frame_count=remaining_frame_count
         )
-        if self.reports_controller_calls:
-            arguments = {"max_cost": max_cost, "remaining_budget": remaining_budget}
-            self._actions.append(CostChosen(arguments | {"remaining_frame_count": remaining_frame_count}, cost))
+        arguments = {
+            "max_cost": max_cost,
+            "remaining_budget": remaining_budget,
+            "remaining_frame_count": remaining_frame_count,
+        }
+        self._actions.append(CostChosen(arguments, cost))
         return cost or Reason.RATE_LIMITED
 
     def _receive_datagram(self, datagram: DatagramReceived) -> None:
@@ -317,8 +318,7 @@ class DeviceStateMachine:
             self._reply_sequence = sequence
             object_score = get_activity(body)
             self._controller.observe_scores(object_score=object_score)
-            if self.reports_controller_calls:
-                self._actions.append(ScoresObserved({"object_score": object_score}, sequence))
+            self._actions.append(ScoresObserved({"object_score": object_score}, sequence))
         self._queue.receive_reply(sequence, status, body, self._now_s)
 
     def _report_idle_reason(self) -> None:

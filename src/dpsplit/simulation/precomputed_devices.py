@@ -108,7 +108,6 @@ class PrecomputedDevice:
             call_at=call_at,
         )
         self.driver.models._writer = LinkingModelWriter(runtime, model_directory)
-        self.driver.machine.reports_controller_calls = False
         self.driver.trainer.start_up_s = 0
         self._training_times_s = self.driver.machine.training_times_s
 

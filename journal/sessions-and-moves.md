@@ -1,0 +1,78 @@
+# One mechanism for leaving an edge, and moves that the edges plan
+
+## Problem
+
+In the first time table of the full fleet, half of all replies were late on every edge alike. The cameras then opened 558,000 sessions, asked the accountants for the list of edges 266,000 times, and sent 1,500 uploads 8,014 times. The slowest host kept the most load, since its queue was in front of its workers.
+
+A device had four rules for leaving an edge: silence, a score of hedges, a score of heartbeats, and a window of misses. The last one needed no evidence that another edge was better, so uniform lateness triggered it everywhere. Three more causes:
+
+- A displaced camera polled its home edge with handshakes, 250 to 750 a second for one full edge.
+- A hot edge compared its target with the rate of the previous second, and counted a camera that had left for 2 s more. It shed the same excess several times, and nearly emptied.
+- Every timeout was a constant, and the measured round trip was capped at 150 ms.
+
+## Method
+
+`benchmarks/link_policy.py` runs the product's state machine, link and balancer on a virtual clock, against workers that are queues with a fixed capacity. It has 24 edges and round trips of 30 to 80 ms, drawn for each datagram. A case takes one to three minutes, and depends only on its seed. The model leaves out CPU time, the cost of opening a session and the worker's own estimate of its capacity, so [real processes](#real-processes) check it. Its figures below have 288 cameras, unless they say otherwise.
+
+## Decisions
+
+**A device leaves only by promoting its standby, after a trial.** A probe goes to both sessions at the same instant. On a cellular link both share the delay, so the comparison cancels it. A move to a third edge first makes that edge the standby. This costs two sessions per move, since the device needs a new standby afterwards. A third slot would save one, at the price of a second kind of session. The states differ only in a table of five numbers.
+
+**Lateness probes only the standby that exists.** So it opens no session unless a move follows. Replacing a full standby for a late device was rejected by arithmetic: under a uniform delay with half of the edges full, half of the cameras would open a session.
+
+**The first probes are heartbeats, and the later ones releases.** Heartbeats alone favour the standby whenever the device's own uplink is slow for large datagrams, or the standby refuses releases. Releases alone make each failed trial expensive. A loss weighs three wins, and a late trial needs eight points. With 20% of the replies late, independently on every path, 1 of 600 cameras moved in a minute; with 50%, none did.
+
+**A hedge needs evidence that the link works.** At the first silence a device may hedge from a small credit, which a wired camera always has. A cellular camera has spent it, and sends one heartbeat to the standby first. On the recorded trace, hedges were 0.6% of the releases and heartbeats 2.7%, and 94.7% of the frames were on time, where 93.9% of the round trips were within 110 ms (600 cameras). A retry after the timeout rarely fits the deadline on such a link, and is then not sent.
+
+**The edge chooses who moves, and where to.** Two alternatives:
+
+| Option | Why not |
+| --- | --- |
+| Replies list all spare capacities, and devices choose | No device knows how many others chase the same spare capacity. All 3,000 displaced cameras of a district would try a home that has room for ten. |
+| A displaced camera keeps its home edge as its standby | The heartbeats are free polls, but every such camera would fail over to a full edge. |
+
+The control process knows each session's home and rate. It takes its share of each edge's spare capacity, and counts its requests against both its excess and that share. A device sends `CLOSE` when it has left. A reply carries four bytes: one edge, drawn by spare capacity. The hot edge ended at 0.80 of its capacity, which was its target, and was never below it.
+
+**What devices state limits an edge's offer, and moves nobody.** If the edge shed load for late statements, a district with a bad cellular network would be spread over the fleet for nothing. So devices leave by their own trials, and the statements only keep the edge from inviting them back. The median is used, so that a few cameras in tunnels do not count.
+
+**The statement's number is in every reply.** That costs 8 bytes, and removes the heartbeat every 2 s. The standby's heartbeat went from every 10 s to every 5 s, or a camera could not have a new standby within 10 s. All heartbeats together fell from 4.0% to 1.3% of the releases.
+
+**A session survives 3 s of silence, and the device keeps releasing.** It used to end after about 1.3 s, which lost the frames of a stall of 1.5 s from the feed. The search for another edge no longer waits for that end. It starts after 0.3 s without a standby, and after 1.2 s if the standby is silent too: 0.3% of the trace's round trips are longer than that, and 0.9% longer than 0.4 s, beside 1% that are lost.
+
+**An upload is resent only when its edge no longer confirms it.** Never resending after a voluntary move would lose the upload if the old edge died later. The coordinator could name the missing uploads, but that needs a path through all edges. So a camera that has moved polls its old edge with a datagram call. The edge also denies the upload if no coordinator has called it for 3 s, because an edge that is cut off moves its cameras for that very reason.
+
+## What failed
+
+| First version | What happened | Change |
+| --- | --- | --- |
+| An edge shed its excess to any listed spare capacity | When all edges became overloaded, each still saw the others' old listings: 0.5 refused attempts per camera. Requiring listings newer than the excess fixed the start, but the same happened at the end of the overload (21 attempts by 48 cameras). | Spare capacity counts once it has existed beside the excess for 0.5 s: no attempt. It costs a hot district about a second: its second second fell from 98% to 62%. |
+| The backoff recovered in 2 s (5.3 s before) | The cameras that stayed on a hot edge held the district at 98.7% in its fourth second. | 1.25 s. A lasting overload of 1.6 then gets 1.22 times the capacity in releases, against 1.15. |
+| A moment of silence ended any other trial | A host that dropped 40% of its datagrams restarted every trial. It still had 1.39 times its capacity after 10 s, and 0.14 after 20 s. | A running trial tolerates a longer silence: 0.72 and 0.72 (275 cameras). |
+| Cameras left a late edge within 2 to 8 s | The queue and the windows delay the feedback by about 3.5 s, so the host fell to 0.24 of its capacity. | 2 to 10 s. One run with 2 to 11 s gave 0.59. |
+| No sample from a retried release | After a jump from 0 to 80 ms, every release was retried, so the timeout never grew. | Taking those samples inflated the timeout under 3% loss. Karn's rule does neither: the timeout grows until the next clean sample. |
+| TCP's estimator alone | After a stall of 2.5 s, a standby's timeout stayed at seconds, since it gets one sample in 5 s. | Both estimates stay within a bound of their latest sample. |
+| A slot ran the due timers before its noise | The actions are performed after the noise, so a heartbeat's time would have shown how long the cells took. Found by reading. | No session's timer runs between a slot and its release. |
+
+The stated round trip opens no new timing channel: `remaining_ms` already showed the same estimate. The stated late share uses the predicted deadline, never a result's label.
+
+## The model's results
+
+| Case | Cameras | On time in seconds 1, 2, 3, 4 | Other figures |
+| --- | --- | --- | --- |
+| One of 24 edges dies | 1,200 | 99.8, 100, 100, 100% | At most 2 frames lost per camera |
+| Twelve die | 1,200 | 76, 90, 99.8, 100% | All have a standby after 5.7 s |
+| A district has three times its edge's capacity | 1,450 | 33, 62, 98, 100% | No further move in 40 s |
+| All edges get 1.6 times their capacity | 600 | After its end: 83, 99.9, 100, 100% | 99.9% of the capacity on time; no attempt to open a session |
+| Half of the replies are late | 600 | After its end: 100% | No attempt; 3.9% more datagrams than releases |
+| 30% of the links stall for 1 s | 1,200 | 69, 100, 100, 100% | No attempt |
+| A host passes 60% of its datagrams | 275 | 100% from the ninth second | 98.8% over the next 170 s |
+| The cellular trace | 600 | 94.7% in all | 0.19 sessions per camera and minute, from outages above 3 s |
+
+## Real processes
+
+## What stands in the way
+
+- A hot district needs about 2 s before its first move: a worker's report (0.5 s), the confirmation above (0.5 s), the other edges' announcements (0.5 s) and the trial (0.4 s). Shorter reports would shorten the first three.
+- A slow host finds its limit by exceeding it. Each probe costs its district a few late seconds, at doubling intervals.
+- An edge that makes 3 to 5% of its replies late is left only by chance, because ties end the trial first.
+- Spare capacity ends at a utilisation of 0.8. A fleet above that leaves a hot edge overloaded.
