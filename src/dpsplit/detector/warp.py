@@ -23,7 +23,7 @@ from dpsplit.detector.sampling import (
     resize_image,
 )
 from dpsplit.detector.sampling_kernels import BLOCK_SIZE
-from dpsplit.detector.view import CameraView
+from dpsplit.detector.view import CameraView, Rectangle
 
 # Standard deviations, and the lengths of the fields' Gaussian smoothing. Distances are in box coordinates.
 SHIFT_DEVIATION, _SHIFT_LENGTH = 0.5, 4.0
@@ -40,8 +40,10 @@ class SecretWarp:
 
     def __init__(self, view: CameraView) -> None:
         self._view = view
-        self._pixel_maps: dict[tuple[SampleGrid, int], PixelMap] = {}
-        self._blocks: dict[tuple[SampleGrid, int], Pixels] = {}
+        # The maps by input scale. Grids that extend the masks alike share them.
+        self._maps_by_masks: dict[tuple[Rectangle, ...], dict[int, PixelMap]] = {}
+        self._maps_by_grid: dict[SampleGrid, dict[int, PixelMap]] = {}
+        self._blocks: dict[tuple[int, int, int], Pixels] = {}
 
     def transform_frame(self, image: CameraImage, input_scale: int = INPUT_SCALE) -> Pixels:
         """Return the letterboxed, masked and distorted RGB frame. The operations do not depend on its values.
@@ -53,7 +55,8 @@ class SecretWarp:
 
     def stack_frame(self, image: FittedImage, input_scale: int) -> StackedFrame:
         """Do `transform_frame` and `stack_blocks` in one pass. The next call overwrites the result's `blocks`."""
-        key = (image.grid, input_scale)
+        pixel_map = self._get_pixel_map(image.grid, input_scale)
+        key = (input_scale, pixel_map.top, len(pixel_map.gains))  # the kernel writes only these rows
         if key not in self._blocks:
             shape = (
                 input_scale * FRAME_HEIGHT // BLOCK_SIZE,
@@ -62,7 +65,7 @@ class SecretWarp:
             )
             self._blocks[key] = np.full(shape, PADDING_VALUE, np.uint8)
         blocks = self._blocks[key]
-        return StackedFrame(blocks, image.sample_planes(self._get_pixel_map(*key), input_scale, blocks))
+        return StackedFrame(blocks, image.sample_planes(pixel_map, input_scale, blocks))
 
     def mask_frame(self, image: CameraImage) -> Pixels:
         """Return the letterboxed and masked RGB frame of `INPUT_SHAPE`, without the distortion."""
@@ -73,26 +76,33 @@ class SecretWarp:
         return pixels
 
     def _get_pixel_map(self, grid: SampleGrid, input_scale: int) -> PixelMap:
-        if (grid, input_scale) not in self._pixel_maps:
-            self._pixel_maps[grid, input_scale] = self._build_pixel_map(grid, input_scale)
-        return self._pixel_maps[grid, input_scale]
+        if grid not in self._maps_by_grid:
+            areas = map(grid.extend_mask, self._view.mask_areas)
+            masks = tuple((columns.start, rows.start, columns.stop, rows.stop) for rows, columns in areas)
+            if masks not in self._maps_by_masks:
+                self._maps_by_masks[masks] = self._build_pixel_maps(masks)
+            self._maps_by_grid[grid] = self._maps_by_masks[masks]
+        return self._maps_by_grid[grid][input_scale]
 
-    def _build_pixel_map(self, grid: SampleGrid, input_scale: int) -> PixelMap:
+    def _build_pixel_maps(self, masks: tuple[Rectangle, ...]) -> dict[int, PixelMap]:
+        """Build every scale's map at once, since a board needs the smaller one when it has no time to spare."""
         is_visible = self._view.find_visible_pixels()
-        for area in self._view.mask_areas:
-            is_visible[grid.extend_mask(area)] = False
-        height, width = is_visible.shape
-        subset = np.s_[:: INPUT_SCALE // input_scale, :: INPUT_SCALE // input_scale]
-        rows, columns = (indexes[subset] for indexes in np.indices((height, width), np.int16))
-        gains = is_visible[subset].astype(np.float32)
+        for left, top, right, bottom in masks:
+            is_visible[top:bottom, left:right] = False
+        gains = is_visible.astype(np.float32)
+        shifts = np.zeros((2, *gains.shape), np.int16)
         secret = self._view.warp_secret
-        if secret is None:
-            return build_pixel_map(gains)
-        shifted_rows = (rows + _derive_shifts(secret, "rows")[subset]).clip(0, height - 1)
-        shifted_columns = (columns + _derive_shifts(secret, "columns")[subset]).clip(0, width - 1)
-        is_shifted = is_visible[shifted_rows, shifted_columns]
-        gains *= 1 + GAIN_DEVIATION * derive_field(secret, "gains", _GAIN_LENGTH)[subset]
-        return build_pixel_map(gains, is_shifted * (shifted_rows - rows), is_shifted * (shifted_columns - columns))
+        if secret is not None:
+            own_positions = np.indices(gains.shape, np.int16)
+            for axis, name in enumerate(("rows", "columns")):
+                positions = (own_positions[axis] + _derive_shifts(secret, name)).clip(0, gains.shape[axis] - 1)
+                shifts[axis] = positions - own_positions[axis]
+            shifts *= is_visible[tuple(own_positions + shifts)]
+            gains *= 1 + GAIN_DEVIATION * derive_field(secret, "gains", _GAIN_LENGTH)
+        steps = [step for step in range(1, INPUT_SCALE + 1) if INPUT_SCALE % step == 0]
+        return {
+            INPUT_SCALE // step: build_pixel_map(gains[::step, ::step], *shifts[:, ::step, ::step]) for step in steps
+        }
 
 
 def _derive_shifts(secret: bytes, name: str) -> NDArray[np.int16]:
