@@ -20,14 +20,14 @@ def test_precomputed_devices_share_processes_and_a_fault_selects_its_fraction_of
     assert [len(plan.devices) for plan in fleet.processes if not all(d.is_precomputed for d in plan.devices)] == [
         1
     ] * 100
-    assert len(fleet.processes) - 100 <= 3900 / 200 + 3
+    assert len(fleet.processes) - 100 <= 3900 / 100 + 3
     assert len({device.phase_s for process in fleet.processes for device in process.devices}) == 4000
     targets = [device for process in fleet.get_targets(0) for device in process.devices]
     assert len(targets) == pytest.approx(600, rel=0.1)
     assert sum(not device.is_precomputed for device in targets) == pytest.approx(15, abs=4)
 
 
-@pytest.mark.parametrize(("round_interval_s", "process_count"), [(600, 2), (15, 20)])
+@pytest.mark.parametrize(("round_interval_s", "process_count"), [(600, 4), (15, 20)])
 def test_short_rounds_spread_precomputed_devices_over_more_processes(round_interval_s, process_count):
     table = {
         "cluster": {"round_interval_s": round_interval_s},

@@ -86,14 +86,21 @@ async def test_only_captures_count_as_cpu_time_of_frames(tmp_path, monkeypatch):
     monkeypatch.setattr(time, "thread_time", lambda: sum(cpu_times_s))
     recorder, shedder = ListRecorder(), LoadShedder(table, HOST_FRAME_RATE, NetworkSettings())
 
+    busy_times_s = []
+
     def submit_frame(frame):
+        busy_times_s.append(frame.assignment.busy_s)
         cpu_times_s.append(1)
         asyncio.get_running_loop().call_soon(cpu_times_s.append, 100)
 
     scene = build_frame_bank([CameraKind()], seed=0, frame_count=2)[0]
-    camera = SimulatedCamera(scene, recorder, submit_frame, shedder, TimerWheel(0.005), phase_s=0.1, fps=10)
+    camera = SimulatedCamera(
+        scene, recorder, submit_frame, shedder, TimerWheel(0.005), phase_s=0.1, fps=10, slowdown_factor=3
+    )
     await camera.capture_frames(time.monotonic(), 0.6)
     assert table.header.frame_cpu_s == cpu_times_s.count(1)
+    assert busy_times_s[0] == 0
+    assert set(busy_times_s[1:]) == {3 * 101}
 
 
 async def test_error_in_a_frame_ends_the_capture(shedder):

@@ -16,6 +16,7 @@ from dpsplit.device.frames import Camera, DetectionResult, Frame
 from dpsplit.device.link_messages import PlanSlots, SlotStarted
 from dpsplit.device.model_work import ModelWork, UpdateRunner
 from dpsplit.device.models import load_first_model
+from dpsplit.device.network_selector import NetworkSelector
 from dpsplit.device.result_queue import ResultQueue
 from dpsplit.device.slot_runner import LinkPort, SlotRunner
 from dpsplit.device.slot_schedules import LiveSlots
@@ -43,12 +44,13 @@ class Device:
         run_update: UpdateRunner | None = None,
         create_detector: Callable[[Graphs, Model, CameraView], CameraDetector] = CameraDetector,
         call_at: CallAt | None = None,
+        selector: NetworkSelector | None = None,
     ) -> None:
         graphs = graphs or load_graphs(runtime.configuration.model.graph_directory)
         held, self.detector = load_first_model(runtime, lambda model: create_detector(graphs, model, camera.view))
         self._runtime = runtime
         self._on_result = on_result
-        self.processor = FrameProcessor(self.detector)
+        self.processor = FrameProcessor(self.detector, selector=selector)
         # The link's timers are in this loop, and end each slot by its frame's deadline.
         self.results = ResultQueue(on_result, has_capture_times=True, has_timer=False)
         port = LinkPort(self._send_to_camera, self._send_to_camera, lambda: None, 0, lambda release_at_s: None)

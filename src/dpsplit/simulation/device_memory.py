@@ -7,6 +7,8 @@ import asyncio
 import ctypes
 import gc
 import os
+import statistics
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -46,17 +48,26 @@ _c_library = ctypes.CDLL(None, use_errno=True)
 _is_glibc = hasattr(_c_library, "malloc_trim")
 
 
-def warm_frame_path(configuration: Configuration, graphs: Graphs, pixels: Pixels) -> None:
-    """Fill the caches of the inference sessions, the packaged model and its layout."""
+def warm_frame_path(configuration: Configuration, graphs: Graphs, pixels: Pixels) -> float:
+    """Fill the caches of the inference sessions, the model and its layout. Return the large network's time."""
     model, view = load_initial_model(configuration.model.path), CameraView(fps=1, warp_secret=b"warm-up")
     detector, layout = CameraDetector(graphs, model, view), model.spec.layout
-    for index in range(_REPETITION_COUNT):
+    durations_s = []
+    for index in range(2 * _REPETITION_COUNT):
+        is_large = index < _REPETITION_COUNT
+        detector.network.preferred_name = "large" if is_large else "small"
+        start_s = time.thread_time()
         observation = detector.observe_frame(pixels, timestamp_s=index)
+        if is_large:
+            durations_s.append(time.thread_time() - start_s)
+        else:
+            detector.shift_observation(pixels, timestamp_s=index + 0.5)
         cells = select_cells(observation, layout=layout, sequence=index)
         find_canary(create_release(cells, cost=LEVEL_COSTS[index % len(LEVEL_COSTS)], layout=layout).payload)
         detector.decode_result(observation, None)
     for build_report in (Camera.build_description, Camera.build_settings):
         build_report(Camera(view=view), configuration.privacy)
+    return statistics.median(durations_s)
 
 
 def warm_update_noise(configuration: Configuration, device_count: int) -> None:

@@ -12,7 +12,7 @@ from dpsplit.scenes.clips import Condition
 from dpsplit.simulation.scenario import Scenario
 
 # A denser process has fuller batches. At these limits, its frames use under half of a core.
-_MAX_PROCESS_FRAME_RATE = 3000
+_MAX_PROCESS_FRAME_RATE = 1500
 _MAX_PROCESS_DEVICE_COUNT = 400
 # A district's precomputed devices form this many slices, of which a fault selects a fraction.
 _SLICE_COUNT = 10

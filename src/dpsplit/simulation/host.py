@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import os
 import time
-from collections.abc import AsyncIterator, Coroutine
+from collections.abc import AsyncIterator, Coroutine, Sequence
 from typing import Any
 
 import msgspec
@@ -28,7 +28,7 @@ from dpsplit.simulation.deployment import build_budget_plan
 from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.feed_observer import FeedObserver
 from dpsplit.simulation.final_read import record_final_state, wait_for_due_round
-from dpsplit.simulation.fleet import Fleet
+from dpsplit.simulation.fleet import DevicePlan, Fleet
 from dpsplit.simulation.history import FULL_DEVICE, PRECOMPUTED_DEVICE, TRAINER, write_run_record
 from dpsplit.simulation.host_state import HostState, build_run_record
 from dpsplit.simulation.injector import Injector
@@ -51,6 +51,14 @@ _LEADER_POLL_INTERVAL_S = 0.2
 # fill the host and starve them (journal/other-districts-rate.md).
 _NICENESS_BY_ROLE = dict.fromkeys(SERVER_ROLES, 5) | {Role.EDGE: 0, Role.DEVICE: 0}
 _MAX_FRAMES_PER_CORE_S, _PRECOMPUTED_FRAME_WEIGHT = 50, 0.02
+_PRECOMPUTED_FRAME_TIME_S = 0.0002
+
+
+def _count_cameras_per_core(devices: Sequence[DevicePlan]) -> float:
+    """Return how many full devices share each core that the precomputed ones leave, and at least 1."""
+    precomputed_core_count = _PRECOMPUTED_FRAME_TIME_S * sum(device.fps for device in devices if device.is_precomputed)
+    full_count = sum(not device.is_precomputed for device in devices)
+    return max(1, full_count / max(1, count_cores() - precomputed_core_count))
 
 
 class Host:
@@ -91,6 +99,7 @@ class Host:
         if hosts.host_index == 0 and len(fleet.devices) >= MIN_CONTRIBUTOR_COUNT:
             self._names_by_process[Role.OPERATOR, APPROVER_NAME] = []
         arguments = [str(layout.output_directory), str(layout.data_directory), str(len(self._devices))]
+        arguments.append(str(_count_cameras_per_core(self._devices)))
         self._launcher = Launcher(SimulationProgram, arguments, layout.log_directory, self._receive_notification)
         self._device_kinds = {
             plan.name: PRECOMPUTED_DEVICE if plan.devices[0].is_precomputed else FULL_DEVICE for plan in plans

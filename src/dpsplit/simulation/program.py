@@ -26,6 +26,7 @@ from dpsplit.device.budget import STEADY_AGE_S
 from dpsplit.device.device import Device
 from dpsplit.device.driver import Driver
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
+from dpsplit.device.network_selector import NetworkSelector
 from dpsplit.device.training_data import UpdateSource
 from dpsplit.launcher import roles
 from dpsplit.launcher.initialization import OPERATOR_NAME
@@ -86,13 +87,16 @@ class _RunningDevice(NamedTuple):
 class SimulationProgram:
     """The launcher's program. Whatever the constructor loads or computes, all processes share."""
 
-    def __init__(self, output_directory: str, data_directory: str, local_device_count: str) -> None:
+    def __init__(
+        self, output_directory: str, data_directory: str, local_device_count: str, cameras_per_core: str
+    ) -> None:
         self._layout = Layout(Path(output_directory), Path(data_directory))
         self._scenario = Scenario.model_validate_json(self._layout.scenario_path.read_bytes())
         self._configuration = load_configuration(self._layout.deployment_directory)
         fleet = Fleet(self._scenario)
         self._devices_by_process = {process.name: process.devices for process in fleet.processes}
         self._plans = fleet.devices
+        self._cameras_per_core = float(cameras_per_core)
         self._devices_by_id = {plan.device_id: plan for plan in fleet.devices}
         self._table = FaultTable(self._layout.table_path)
         self._trace = load_saved_trace(self._layout.history_directory)
@@ -110,7 +114,8 @@ class SimulationProgram:
             clip_count = self._scenario.fleet.clip_count or min(1 + len(cameras) // _DEVICES_PER_CLIP, _MAX_CLIP_COUNT)
             self._scenes = build_frame_bank(cameras, seed=self._scenario.seed, clip_count=clip_count)
             self._graphs = load_graphs(self._configuration.model.graph_directory)
-            device_memory.warm_frame_path(self._configuration, self._graphs, self._scenes[0].get_frame(0))
+            pixels = self._scenes[0].get_frame(0)
+            self._large_time_s = device_memory.warm_frame_path(self._configuration, self._graphs, pixels)
             self._clip_draws = self._observe_clips()
             device_memory.warm_update_noise(self._configuration, len(cameras))
             device_memory.warm_procedure_calls(self._configuration)
@@ -205,6 +210,7 @@ class SimulationProgram:
 
     async def _run_full_devices(self, plans: Sequence[DevicePlan], row: int, notify: Callable[..., None]) -> None:
         timers = TimerWheel(MIN_RESOLUTION_S, offset_s=random.uniform(0, MIN_RESOLUTION_S))
+        slowdown_factor = self._cameras_per_core / len(plans)  # each device sees the CPU time of the whole process
         count_result = self._build_result_counter(row)
 
         def create_device(plan: DevicePlan) -> tuple[_RunningDevice, SimulatedCamera]:
@@ -231,10 +237,15 @@ class SimulationProgram:
                 home_edge=self._configuration.edges[plan.district].name,
                 graphs=self._graphs,
                 run_update=None if self._scenario.fleet.forks_for_training else compute_in_pool,
+                selector=NetworkSelector(
+                    large_time_s=self._large_time_s, fps=plan.fps, cameras_per_core=self._cameras_per_core
+                ),
             )
             recorder.get_candidates = device.results.get_candidates
             scene = self._scenes[plan.index]
-            camera = SimulatedCamera(scene, recorder, submit_frame, self._shedder, timers, plan.phase_s, plan.fps)
+            camera = SimulatedCamera(
+                scene, recorder, submit_frame, self._shedder, timers, plan.phase_s, plan.fps, slowdown_factor
+            )
             return _RunningDevice(runtime, recorder, device.driver, device.run), camera
 
         devices, cameras = zip(*map(create_device, plans), strict=True)

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from dpsplit.camera.video_schedule import SlotAssignment
 from dpsplit.detector.frames import FRAME_RATE_HZ
 from dpsplit.device.device import RELEASE_WAIT_S
 from dpsplit.device.frames import Frame
@@ -65,11 +66,13 @@ class LoadShedder:
         self._table.header.frame_cpu_s += cpu_time_s
 
 
-@dataclass(frozen=True)
+@dataclass
 class SimulatedCamera:
     """Frame n is captured at `phase_s + n / fps`. The scene advances in real time.
 
     A frame is recorded as skipped if the shedder omits it, or if this process stalls until its reply would be late.
+    The device takes its CPU time, multiplied by `slowdown_factor`, as its board's busy time. On a crowded host it then
+    saves work as a slow board does.
     """
 
     scene: BankCamera
@@ -79,6 +82,8 @@ class SimulatedCamera:
     timers: TimerWheel
     phase_s: float
     fps: float
+    slowdown_factor: float = 1
+    _cpu_time_s: float | None = None  # of the thread, at the previous frame
 
     async def capture_frames(self, start_monotonic_s: float, duration_s: float) -> None:
         """Capture from now until `duration_s`. Frames that were due while no process ran are not this run's."""
@@ -122,15 +127,18 @@ class SimulatedCamera:
     def _submit_frame(self, index: int, start_monotonic_s: float) -> None:
         timestamp_s = self.phase_s + index / self.fps
         clip, position = self.scene.clip, self.scene.locate_frame(get_scene_index(timestamp_s))
+        start_cpu_time_s = time.thread_time()
+        busy_s = 0 if self._cpu_time_s is None else self.slowdown_factor * (start_cpu_time_s - self._cpu_time_s)
+        self._cpu_time_s = start_cpu_time_s
         frame = Frame(
             index,
             timestamp_s,
             start_monotonic_s + timestamp_s,
             clip.frames[position],
             clip.labels[position],
+            assignment=SlotAssignment(None, (), 0, busy_s),
         )
         self.recorder.record_capture(frame, clip.ignore_regions[position])
-        start_cpu_time_s = time.thread_time()
         self.submit_frame(frame)
         self.shedder.record_cpu_time(time.thread_time() - start_cpu_time_s)
 
