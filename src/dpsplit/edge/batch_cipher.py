@@ -11,6 +11,8 @@ from dpsplit.edge.compilation import bind_symbol, compile_cached
 from dpsplit.protocol.datagrams import ENVELOPE_STRUCT, NONCE_PREFIX, TAG_BYTES
 
 NONCE_BYTES = len(NONCE_PREFIX) + ENVELOPE_STRUCT.size
+# OpenSSL 3 allocates a context's key schedule right after the context, usually at the next addresses.
+CONTEXT_SPAN_BYTES = 1168
 _KEY_BYTES = 32
 _DECRYPT, _ENCRYPT = 0, 1
 _GET_TAG, _SET_TAG = 0x10, 0x11  # EVP_CTRL_AEAD_GET_TAG and EVP_CTRL_AEAD_SET_TAG

@@ -14,6 +14,7 @@ from dpsplit.edge.secure_socket import REQUEST_HEADER_BYTES, SecureArrays
 from dpsplit.protocol.datagrams import MAX_EDGE_LATENCY_MS, EdgeState, Kind, Status
 from dpsplit.tracking.compilation import Array, Record
 from dpsplit.tracking.records import build_dtype
+from dpsplit.tracking.vector import prefetch_rows
 
 # A faster reply is never late through the edge's fault, however little time the network has left for it.
 _MIN_LATE_LATENCY_S = 0.05
@@ -68,6 +69,11 @@ def _queue_requests(arrays: BatchArrays, datagram_count: int, now_s: float, wall
     counts = queue.counts[0]
     previous_count: int = counts.entry_count
     for index in range(datagram_count):
+        session_id = secure.request_envelopes[index].session_id
+        prefetch_rows(secure.peers, session_id, session_id + 1)
+        prefetch_rows(arrays.scheduler.sessions, session_id, session_id + 1)
+    for index in range(datagram_count):
+        secure_socket.prefetch_cipher(secure, min(index + 1, datagram_count - 1))
         size_bytes = secure_socket.open_request(secure, index)
         if not size_bytes:
             continue

@@ -28,6 +28,7 @@ from dpsplit.protocol.datagrams import (
 )
 from dpsplit.tracking.compilation import Array, Record
 from dpsplit.tracking.records import build_dtype
+from dpsplit.tracking.vector import prefetch_bytes
 
 REQUEST_HEADER_BYTES = REQUEST_DTYPE.itemsize
 _REPLY_HEADER_BYTES = REPLY_DTYPE.itemsize
@@ -103,6 +104,13 @@ def _follow_source(peer: Record, route: Array, scratch: Array) -> None:
             raise RuntimeError("OpenSSL's random generator has failed")
         peer.address_token = 1 + scratch[0] % _TOKEN_COUNT
     copy_items(peer.route, route)
+
+
+@compile_inline
+def prefetch_cipher(arrays: SecureArrays, index: int) -> None:
+    """Start to load what `open_request` needs for an incoming row."""
+    session_id = arrays.request_envelopes[index].session_id % MAX_SESSION_COUNT
+    prefetch_bytes(arrays.peers[session_id].context, batch_cipher.CONTEXT_SPAN_BYTES)
 
 
 @compile_inline

@@ -17,6 +17,7 @@ WORD_BITS = 64
 MAX_WORD_COUNT = 9
 MAX_CELL_COUNT = MAX_WORD_COUNT * WORD_BITS
 VECTOR_DTYPE = np.dtype((np.float32, 4))  # of a state: x, y, log extent and log aspect ratio
+_BLOCK_CELL_COUNT = 64  # a table by cell would not stay in the processor's caches between batches
 _BIN_COUNT = 64
 _BINS_PER_UNIT = (_BIN_COUNT / FRAME_WIDTH, _BIN_COUNT / FRAME_HEIGHT, 10.0)
 MASK_SHAPE = (MAX_WORD_COUNT, len(_BINS_PER_UNIT), _BIN_COUNT + 1)
@@ -31,6 +32,7 @@ _ANCHOR_DTYPE = np.dtype(
         ("extent", np.float32),
         ("class_index", np.int32),
         ("start_index", np.uint32),
+        ("end_index", np.uint32),
         ("column_count", np.uint32),
     ]
 )
@@ -49,7 +51,8 @@ CELL_DTYPE = np.dtype(
 
 class GridTables(NamedTuple):
     anchors: Array
-    anchor_indexes: Array  # by cell
+    anchor_indexes: Array  # of the first cell of each block
+    cell_count: int
     index_size_bytes: int
     class_count: int
 
@@ -68,9 +71,10 @@ def build_grid_tables(layout: ReleaseLayout, settings: HeadSettings) -> GridTabl
     priors = np.exp(-(extent_distances**2) / 2 - aspect_distances**2) + 1e-9
     anchors["birth_probability"] = priors / priors.sum() / cell_counts
     anchors["class_index"], anchors["start_index"] = grid.class_indexes, grid.start_indexes
+    anchors["end_index"] = grid.start_indexes + cell_counts
     anchors["column_count"] = grid.position_counts[:, 0]
-    anchor_indexes = np.arange(len(anchors), dtype=np.uint16).repeat(cell_counts)
-    return GridTables(anchors, anchor_indexes, layout.index_dtype.itemsize, grid.class_count)
+    anchor_indexes = np.arange(len(anchors), dtype=np.uint16).repeat(cell_counts)[::_BLOCK_CELL_COUNT].copy()
+    return GridTables(anchors, anchor_indexes, int(grid.cell_count), layout.index_dtype.itemsize, grid.class_count)
 
 
 @compile_inline
@@ -84,16 +88,18 @@ def decode_payload(payload: Array, slot_count: int, dither: Vector, grid: GridTa
         index = 0
         for offset in range(grid.index_size_bytes):
             index |= int(payload[start + offset]) << 8 * offset
-        if index < len(grid.anchor_indexes):
+        if index < grid.cell_count:
             cell = cells[cell_count]
-            cell.anchor_index = grid.anchor_indexes[index]
+            cell.anchor_index = grid.anchor_indexes[index // _BLOCK_CELL_COUNT]
+            while index >= grid.anchors[cell.anchor_index].end_index:
+                cell.anchor_index += 1
             anchor = grid.anchors[cell.anchor_index]
             row, column = divmod(np.uint32(index - anchor.start_index), anchor.column_count)
             offsets = create_vector(column, row, 0, 0) + 0.5 - dither
             store_vector(cell.mean, load_vector(anchor.origin) + offsets * load_vector(anchor.steps))
             cell_count += 1
-        elif index <= len(grid.anchor_indexes) + STATUS_COUNT:
-            status_bits |= 1 << index - len(grid.anchor_indexes)
+        elif index <= grid.cell_count + STATUS_COUNT:
+            status_bits |= 1 << index - grid.cell_count
     return cell_count, status_bits
 
 

@@ -15,6 +15,7 @@ from dpsplit.tracking.lines import compute_distance
 from dpsplit.tracking.motion import MIN_UPRIGHT_ASPECT
 from dpsplit.tracking.records import MAX_TRACK_COUNT, MIN_COUNTED_SCORE, TrackedFrames, build_dtype
 from dpsplit.tracking.scene_states import COVERED, MOVED
+from dpsplit.tracking.vector import prefetch_bytes, prefetch_rows
 
 # A crossing counts once the object is `_MARGIN` past the line, or its track has ended, and it has come `_MIN_TRAVEL`
 # across the line. A box that jitters on a line does neither. Both are in units of the box's size across the line.
@@ -40,6 +41,7 @@ _INITIAL_FRAME_COUNT = 5
 _OUTSIDE_FRACTIONS = {0.0: -0.002, 1.0: 1.002}
 
 MAX_FRAME_ROW_COUNT = 4 * MAX_TRACK_COUNT * MAX_LINE_COUNT  # bounds one frame's crossings, and its occupants
+_PREFETCHED_LAYOUT_BYTES = 96  # of its lines, and of its sides: most cameras have few
 
 _LAYOUT_DTYPE = build_dtype(
     frame_count=np.int64,  # since the paths were discarded
@@ -378,6 +380,19 @@ def _find_zones(layout: Record, box: Array) -> int:
         if (side[1] > y) != (side[2] > y) and x < side[0] + (y - side[1]) * side[3]:
             zone_bits ^= 1 << int(side[4])
     return zone_bits
+
+
+@compile_inline
+def prefetch_layout(arrays: CounterArrays, session_id: int) -> None:
+    prefetch_bytes(np.int64(arrays.layouts[session_id:].ctypes.data), _PREFETCHED_LAYOUT_BYTES)
+    prefetch_bytes(np.int64(arrays.layouts[session_id].sides[:].ctypes.data), _PREFETCHED_LAYOUT_BYTES)
+
+
+@compile_inline
+def prefetch_paths(arrays: CounterArrays, session_id: int) -> None:
+    """It waits for `prefetch_layout`."""
+    for slot in iterate_bits(arrays.layouts[session_id].slot_bits):
+        prefetch_rows(arrays.paths[session_id], slot, slot + 1)
 
 
 @compile_inline

@@ -324,10 +324,12 @@ def process_batch(
     release_count: int,
 ) -> None:
     output.counts[0] = output.counts[1] = 0
+    for session_id in batch.session_ids[:release_count]:  # `_prefetch_session` waits for this record
+        prefetch_rows(arrays.sessions, session_id, session_id + 1)
     for row in range(release_count):
         camera = _select_session(arrays, batch.session_ids[row])
-        if row + 1 < release_count:
-            _prefetch_session(_select_session(arrays, batch.session_ids[row + 1]))
+        for next_row in range(row + (row > 0), min(row + 2, release_count)):
+            _prefetch_session(_select_session(arrays, batch.session_ids[next_row]))
         output.reply_sizes[row] = _process_release(camera, batch, row, output.replies[row], scratch, tables)
         for _ in range(MAX_OUTPUT_FRAME_COUNT):
             if _is_frame_due(camera.sessions[0]):

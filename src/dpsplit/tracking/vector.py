@@ -112,11 +112,16 @@ _prefetch_address: Callable[[int], None] = _extending.intrinsic(_define_prefetch
 
 
 @compile_inline
-def prefetch_rows(rows: Array, start: int, end: int) -> None:
-    """Start to load the adjacent records from `start` to `end` into the processor's cache."""
-    address = np.int64(rows.ctypes.data) + start * rows.strides[0]
-    for line_address in range(address & -_CACHE_LINE_BYTES, address + (end - start) * rows.itemsize, _CACHE_LINE_BYTES):
+def prefetch_bytes(address: Any, size_bytes: int) -> None:
+    """Start to load memory into the processor's cache. An invalid address is ignored."""
+    for line_address in range(address & -_CACHE_LINE_BYTES, address + size_bytes, _CACHE_LINE_BYTES):
         _prefetch_address(line_address)
+
+
+@compile_inline
+def prefetch_rows(rows: Array, start: int, end: int) -> None:
+    """Prefetch the adjacent records from `start` to `end`."""
+    prefetch_bytes(np.int64(rows.ctypes.data) + start * rows.strides[0], (end - start) * rows.itemsize)
 
 
 @compile_inline

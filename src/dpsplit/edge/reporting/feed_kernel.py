@@ -4,15 +4,16 @@ from typing import NamedTuple
 
 import numpy as np
 
-from dpsplit.edge.compilation import compile_cached
+from dpsplit.edge.compilation import compile_cached, compile_inline
 from dpsplit.edge.reporting import frame_gaps, recent_replies, stream_totals, watched_rows
 from dpsplit.edge.reporting.exchange import Releases
 from dpsplit.edge.reporting.stream_totals import StreamArrays
 from dpsplit.edge.reporting.watched_rows import WatchedArrays
 from dpsplit.tracking.compilation import Array
-from dpsplit.tracking.counting import CounterArrays, Counts, count_frame
+from dpsplit.tracking.counting import CounterArrays, Counts, count_frame, prefetch_layout, prefetch_paths
 from dpsplit.tracking.kernel import BatchOutput, find_level
 from dpsplit.tracking.records import TrackedFrames, build_dtype
+from dpsplit.tracking.vector import prefetch_rows
 
 NO_SEQUENCE = 2**63 - 1
 # Where tracked frames come from: later releases, a flush of the head, or `build_ending_frames`.
@@ -52,6 +53,15 @@ def find_unprepared(sessions: Array, releases: Releases, spec_id: int, start: in
     return release_count
 
 
+@compile_inline
+def _prefetch_session(arrays: FeedArrays, session_id: int, sequence: int) -> None:
+    prefetch_rows(arrays.streams.totals, session_id, session_id + 1)
+    prefetch_rows(arrays.streams.zone_totals[session_id, 0], 0, 1)
+    prefetch_rows(arrays.streams.latest_tracks[session_id], 0, 1)
+    recent_replies.prefetch_slot(arrays.replies, session_id, sequence)
+    prefetch_layout(arrays.counter, session_id)
+
+
 @compile_cached
 def add_releases(
     arrays: FeedArrays,
@@ -64,6 +74,8 @@ def add_releases(
     time_s: float,
 ) -> tuple[int, int]:
     """Return the number of tracked frames in `output`, and that of the watched releases that await conversion."""
+    for row in range(release_count):
+        _prefetch_session(arrays, releases.session_ids[row], releases.sequences[row])
     for row in range(release_count):
         session_id = releases.session_ids[row]
         sequence = releases.sequences[row]
@@ -94,6 +106,7 @@ def add_frames(
     for frame_index in range(start, end):
         if not (stream_totals.has_free_rows(streams) and watched_rows.has_free_rows(arrays.watched)):
             return frame_index
+        prefetch_paths(arrays.counter, tracked.frames[min(frame_index + 1, end - 1)].session_id)
         frame = tracked.frames[frame_index]
         session = arrays.sessions[frame.session_id]
         is_flagged, is_in_gap = frame_gaps.find_gap(session, frame.sequence)

@@ -7,9 +7,11 @@ from dpsplit.detector.replies import MAX_REPLY_SIZE_BYTES
 from dpsplit.edge.compilation import compile_inline, copy_items
 from dpsplit.tracking.compilation import Array, Record
 from dpsplit.tracking.records import build_dtype
+from dpsplit.tracking.vector import prefetch_bytes
 
 _SLOT_COUNT = 4  # the releases within one deadline, at up to 26 frames/s
 _NO_SEQUENCE = -1
+_PREFETCHED_BYTES = 64
 _REPLY_DTYPE = build_dtype(sequence=np.int64, size_bytes=np.int32, content=(np.uint8, MAX_REPLY_SIZE_BYTES))
 
 
@@ -32,6 +34,12 @@ def read_reply(replies: NDArray[np.void], session_id: int, sequence: int) -> byt
 def get_slot(replies: Array, session_id: int, sequence: int) -> Record:
     """Return the record that holds the reply to `sequence`, if its own `sequence` is that."""
     return replies[session_id, sequence % _SLOT_COUNT]
+
+
+@compile_inline
+def prefetch_slot(replies: Array, session_id: int, sequence: int) -> None:
+    """Prefetch the first bytes of `get_slot`, which hold most replies."""
+    prefetch_bytes(np.int64(replies[session_id, sequence % _SLOT_COUNT :].ctypes.data), _PREFETCHED_BYTES)
 
 
 @compile_inline
