@@ -78,14 +78,16 @@ def test_timely_release_passes_a_backlog_that_would_make_it_late(edge):
     )
 
 
-def test_late_release_is_refused_after_the_feed_deadline(edge):
+def test_late_releases_are_refused_in_parts_after_the_feed_deadline(edge):
     (client,) = edge.add_clients(1)
-    for sequence in range(1, 5):
+    for sequence in range(1, 21):
         client.send_release(sequence, remaining_ms=0)
     edge.serve_chunk()
     edge.clock.now_s += FEED_DEADLINE_S
+    edge.serve_chunk()
+    assert len(edge.replies) == 6
     edge.serve_queue()
-    assert [header.status for header in edge.list_headers(0)] == [Status.OK] * 2 + [Status.DEADLINE] * 2
+    assert [header.status for header in edge.list_headers(0)] == [Status.OK] * 2 + [Status.DEADLINE] * 18
 
 
 def test_overload_is_refused_early_and_spares_the_own_district(edge):

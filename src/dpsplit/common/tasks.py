@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import os
+import time
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Hashable, Iterator
 from typing import Any, TypeVar
 
@@ -12,6 +14,14 @@ ItemT = TypeVar("ItemT", bound=Hashable)
 TERMINATION_MESSAGE = "terminated"  # of the cancellation that SIGTERM or SIGINT causes
 _ITEM_CHECK_INTERVAL_S = 0.5
 _PROGRESS_INTERVAL_S = 5
+_MIN_TICK_DELAY_S = 0.005  # an event loop rounds its timers, so a task may wake just before its tick
+_TICK_PHASE_S = 0.618  # per process identifier, so that the processes of one host wake at different times
+
+
+async def sleep_until_tick(interval_s: float) -> None:
+    """Sleep for about `interval_s` at most. A process's loops whose intervals are multiples then share a wake-up."""
+    phase_s = (time.monotonic() + os.getpid() * _TICK_PHASE_S + _MIN_TICK_DELAY_S) % interval_s
+    await asyncio.sleep(interval_s - phase_s + _MIN_TICK_DELAY_S)
 
 
 async def run_concurrently(*coroutines: Coroutine[Any, Any, object]) -> None:

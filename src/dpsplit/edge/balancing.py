@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from dpsplit.clients.edge_list import merge_edges
 from dpsplit.common.errors import DpsplitError
-from dpsplit.common.tasks import run_concurrently, run_for_each
+from dpsplit.common.tasks import run_concurrently, run_for_each, sleep_until_tick
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.edge.model_cache import ModelCache
 from dpsplit.edge.move_planner import LoadLimit, MovePlanner, WorkerLoad
@@ -142,7 +142,7 @@ class Balancer:
         """An outdated edge moves its devices, so that they join rounds too. If they do not fit, it loads the model."""
         previous_error = ""
         while True:
-            await asyncio.sleep(_POLL_INTERVAL_S)
+            await sleep_until_tick(_POLL_INTERVAL_S)
             frame_rate = sum(worker.report.frame_rate for worker in self._pool.list_serving_workers())
             if not self.is_outdated() or self._sum_spare_rates_of_peers() > frame_rate:
                 continue
@@ -161,7 +161,7 @@ class Balancer:
     async def _move_devices(self) -> None:
         planner = MovePlanner()
         while True:
-            await asyncio.sleep(_PLAN_INTERVAL_S)
+            await sleep_until_tick(_PLAN_INTERVAL_S)
             workers = self._pool.list_serving_workers()
             loads = list(map(_describe_load, workers, self._get_signed_spare_rates(workers)))
             own = self._build_listing()

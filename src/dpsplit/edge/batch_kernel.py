@@ -1,6 +1,6 @@
 """The compiled passes before and after the head: from the socket to a chunk, and from its replies to the socket."""
 
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
@@ -58,8 +58,9 @@ def _check_entry(arrays: BatchArrays, slot: int, now_s: float) -> None:
         entry.deadline_s = admission.compute_deadline(
             session, header.timestamp_ms, header.remaining_ms, entry.arrival_s
         )
-        entry.is_in_order = np.int64(header.sequence) > session.highest_sequence
-        session.highest_sequence = max(session.highest_sequence, np.int64(header.sequence))
+        entry.sequence = header.sequence
+        entry.is_in_order = entry.sequence > session.highest_sequence
+        session.highest_sequence = max(session.highest_sequence, entry.sequence)
 
 
 @compile_inline
@@ -126,14 +127,13 @@ def start_batch(
 def _start_reply(arrays: BatchArrays, entry: Record, header: Record) -> int:
     """Write the reply's body, and return its header's index. If a body cannot be sent, change the entry's status."""
     body = arrays.replies[0, :0]
-    sequence: Any = np.int64(header.sequence)
     if entry.state == request_queue.IN_CHUNK:
         body = arrays.replies[entry.chunk_row, : arrays.reply_sizes[entry.chunk_row]]
     elif entry.state == request_queue.REORDERED:
-        recent_replies.store_reply(arrays.recent_replies, entry.session_id, sequence, body)
+        recent_replies.store_reply(arrays.recent_replies, entry.session_id, entry.sequence, body)
     elif entry.state == request_queue.REPEATED:
-        stored = recent_replies.get_slot(arrays.recent_replies, entry.session_id, sequence)
-        if stored.sequence == sequence:
+        stored = recent_replies.get_slot(arrays.recent_replies, entry.session_id, entry.sequence)
+        if stored.sequence == entry.sequence:
             body = stored.content[: stored.size_bytes]
         else:
             entry.status = Status.DEADLINE.value

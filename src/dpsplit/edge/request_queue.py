@@ -32,6 +32,7 @@ _ENTRY_DTYPE = build_dtype(
     deadline_s=np.float64,  # by which its reply must leave
     key_number=np.int64,
     counter=np.int64,
+    sequence=np.int64,
     model_version=np.int64,
     timely_pass=np.int64,  # the latest pass in which it waited among the timely releases
     session_id=np.int32,

@@ -3,7 +3,7 @@
 Each pass visits the queue three times, by arrival:
 
 1. The edge's own district's releases that can still be on time, behind those that the pass has already counted.
-2. The same for guests: other districts' sessions, and standby sessions.
+2. The same for other districts' sessions, standby sessions, and those with a late release.
 3. All others, which only the feed needs. They fill the rest of the chunk, and wait for up to FEED_DEADLINE_S.
 
 The head takes a session's releases only in order. So a timely release waits behind a late one of its session, for up
@@ -27,6 +27,8 @@ from dpsplit.tracking.compilation import Array, Record
 
 # A chunk's replies leave together, and the socket is read between chunks. The fixed cost is about 3% of this.
 _CHUNK_DURATION_S = 0.002
+# Refusals after the deadline per pass, in chunk sizes. Sending a whole burst's at once would delay timely releases.
+_MAX_LATE_REFUSAL_FACTOR = 2
 
 
 class Limits(NamedTuple):
@@ -90,9 +92,10 @@ def _take_release(arrays: SchedulerArrays, slot: int, now_s: float) -> None:
 
 
 @compile_inline
-def _must_go_first(entry: Record, wait_in_order_s: float, now_s: float) -> bool:
-    is_half_spent = now_s - entry.arrival_s > entry.deadline_s - now_s
-    return bool(is_half_spent and wait_in_order_s > max(_CHUNK_DURATION_S, (entry.deadline_s - now_s) / 2))
+def _must_go_first(entry: Record, position: int, limits: Limits, now_s: float) -> bool:
+    remaining_s = entry.deadline_s - now_s
+    is_far_behind = position * limits.frame_duration_s > max(_CHUNK_DURATION_S, remaining_s / 2)
+    return bool(is_far_behind and (limits.is_saturated or now_s - entry.arrival_s > remaining_s))
 
 
 @compile_inline
@@ -102,25 +105,27 @@ def _take_timely_releases(arrays: SchedulerArrays, limits: Limits, max_chunk_siz
     counts = queue.counts[0]
     timely_count = 0
     longest_wait_s = 0.0
-    for is_guest in (False, True):
+    for is_second_visit in (False, True):
         for position in range(counts.entry_count):
             slot = queue.slots[position]
             entry = queue.entries[slot]
             session = arrays.sessions[entry.session_id]
-            if entry.state != WAITING or is_guest != (session.is_from_other_district or session.is_standby):
+            is_behind_late = session.late_pass == counts.pass_number
+            is_secondary = session.is_from_other_district or session.is_standby or is_behind_late
+            if entry.state != WAITING or entry.timely_pass == counts.pass_number or is_secondary != is_second_visit:
                 continue
             wait_s = timely_count * limits.frame_duration_s
-            is_behind_late = session.late_pass == counts.pass_number and not limits.is_saturated
-            if now_s + wait_s + _CHUNK_DURATION_S > entry.deadline_s or (
-                is_behind_late and not _must_go_first(entry, position * limits.frame_duration_s, now_s)
-            ):
-                session.late_pass = counts.pass_number
+            if now_s + wait_s + _CHUNK_DURATION_S > entry.deadline_s:
+                if entry.sequence > session.last_sequence:
+                    session.late_pass = counts.pass_number
+                continue
+            if is_behind_late and not _must_go_first(entry, position, limits, now_s):
                 continue
             timely_count += 1
             if counts.chunk_size < max_chunk_size:
                 _take_release(arrays, slot, now_s)
-            # A guest's past wait counts too, since the own district's later releases go before it.
-            elif wait_s + is_guest * (now_s - entry.arrival_s) > limits.max_wait_s:
+            # In the second visit the past wait counts too, since later releases may go first again.
+            elif wait_s + is_second_visit * (now_s - entry.arrival_s) > limits.max_wait_s:
                 set_status(entry, Status.OVERLOADED.value)
                 timely_count -= 1
             else:
@@ -133,18 +138,21 @@ def _take_timely_releases(arrays: SchedulerArrays, limits: Limits, max_chunk_siz
 def _take_late_releases(arrays: SchedulerArrays, limits: Limits, max_chunk_size: int, now_s: float) -> None:
     queue = arrays.queue
     counts = queue.counts[0]
-    waiting_count = 0
+    waiting_count = refused_count = 0
     for slot in queue.slots[: counts.entry_count]:
         entry = queue.entries[slot]
         if entry.state != WAITING:
             continue
-        is_late = entry.timely_pass != counts.pass_number
-        if now_s - entry.arrival_s > FEED_DEADLINE_S:
-            set_status(entry, Status.DEADLINE.value)
-        elif counts.chunk_size < max_chunk_size and not limits.has_unread_requests:
-            _take_release(arrays, slot, now_s)
-        elif is_late and limits.is_saturated:
-            set_status(entry, Status.OVERLOADED.value if now_s < entry.deadline_s else Status.DEADLINE.value)
+        is_refusable = limits.is_saturated and entry.timely_pass != counts.pass_number
+        has_room = counts.chunk_size < max_chunk_size and not limits.has_unread_requests
+        if is_refusable and not has_room and now_s < entry.deadline_s:
+            set_status(entry, Status.OVERLOADED.value)
+        elif refused_count < _MAX_LATE_REFUSAL_FACTOR * max_chunk_size:
+            if now_s - entry.arrival_s > FEED_DEADLINE_S or (is_refusable and not has_room):
+                set_status(entry, Status.DEADLINE.value)
+            elif has_room:
+                _take_release(arrays, slot, now_s)
+            refused_count += entry.state not in (WAITING, request_queue.IN_CHUNK)
         if entry.state == WAITING and waiting_count == MAX_WAITING_COUNT:
             set_status(entry, Status.OVERLOADED.value)
         waiting_count += entry.state == WAITING

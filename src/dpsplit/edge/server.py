@@ -10,7 +10,7 @@ import prometheus_client
 
 from dpsplit.common.errors import NoSpareCapacityError, PermissionDeniedError, UnavailableError
 from dpsplit.common.events import Ready
-from dpsplit.common.tasks import run_concurrently, run_with_shutdown
+from dpsplit.common.tasks import run_concurrently, run_with_shutdown, sleep_until_tick
 from dpsplit.edge.balancing import Balancer
 from dpsplit.edge.dependency import Dependency
 from dpsplit.edge.federation import EdgeFederation
@@ -30,7 +30,7 @@ from dpsplit.transport.certificate_validity import OwnValidity
 from dpsplit.transport.rpc_server import Handlers, serve_methods
 from dpsplit.transport.runtime import Runtime
 
-_SOURCE_CHECK_INTERVAL_S = 0.1
+_SOURCE_CHECK_INTERVAL_S = 0.125
 _START_POLL_INTERVAL_S = 0.02
 # A large district's report allocates tens of thousands of tuples, so the default of 700 causes full collections.
 _GC_THRESHOLD_OBJECT_COUNT = 50_000
@@ -178,7 +178,7 @@ class _Edge:
                 self._policy_dependency.record_success()
             if self._find_refusal():
                 self._pool.close_sessions(lambda _: True)
-            await asyncio.sleep(_SOURCE_CHECK_INTERVAL_S)
+            await sleep_until_tick(_SOURCE_CHECK_INTERVAL_S)
 
     def _apply_statement(self) -> None:
         """A revoked edge closes every session, so that its devices move at once."""

@@ -24,8 +24,9 @@ from dpsplit.protocol.datagrams import EdgeState
 
 # The least time between the starts of two batches, unless releases wait. Half of it would cost 2% of a core more.
 _BATCH_INTERVAL_S = 0.004
-# An idle worker wakes this often, so that it notices its own stalls.
+# A worker notices its own stalls by waking late. An idle one sets few timers, until one of them has shown a stall.
 _POLL_TIMEOUT_S = 0.02
+_IDLE_TIMER_INTERVAL_S = 0.17  # no multiple of a CPU quota's period
 _MAX_OPENING_DURATION_S = 0.002  # further sessions are opened after the next batch
 # A running control process collects a report twice a second. A hung one applies no policy and delivers no feed.
 _COMMAND_TIMEOUT_S = 6.0
@@ -58,9 +59,11 @@ class Worker:
         parent_descriptor = parent.socket.fileno()
         end_s = previous_start_s = time.monotonic()
         end_cpu_time_s = time.thread_time()
-        has_work = False
+        has_work = is_busy = False
         while not parent.is_closed:
-            events = poller.poll(0 if has_work else _POLL_TIMEOUT_S * 1000)
+            is_alert = is_busy or has_work or service.load.has_recent_stall(end_s)
+            timeout_s = _POLL_TIMEOUT_S if is_alert else -end_s % _IDLE_TIMER_INTERVAL_S
+            events = poller.poll(0 if has_work else timeout_s * 1000)
             start_s = time.monotonic()
             start_cpu_time_s = time.thread_time()
             for descriptor, _ in events:
@@ -73,11 +76,12 @@ class Worker:
             now_s = time.monotonic()
             cpu_time_s = time.thread_time()
             service.load.record_batch(now_s - start_s, cpu_time_s - start_cpu_time_s)
-            if now_s - end_s - (cpu_time_s - end_cpu_time_s) > _POLL_TIMEOUT_S + MIN_STALL_DURATION_S:
+            if now_s - end_s - (cpu_time_s - end_cpu_time_s) > timeout_s + MIN_STALL_DURATION_S:
                 service.load.record_stall(now_s)
             has_work = bool(service.waiting_count or self._commands or self._feed.has_pending_layouts)
             # At a low rate, sleeping would add a wake-up to each request, and gather no batch.
-            if request_count and not has_work and start_s - previous_start_s < 2 * _BATCH_INTERVAL_S:
+            is_busy = request_count > 0 and start_s - previous_start_s < 2 * _BATCH_INTERVAL_S
+            if is_busy and not has_work:
                 time.sleep(max(0.0, start_s + _BATCH_INTERVAL_S - now_s))
             end_s = now_s
             end_cpu_time_s = cpu_time_s

@@ -12,6 +12,7 @@ from typing import Any
 from dpsplit.common.child_process import ChildLostError, ChildProcess, ParentConnection, start_child
 from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.common.events import Event
+from dpsplit.common.tasks import sleep_until_tick
 from dpsplit.edge.worker_messages import Command, Start
 
 # glibc would return each chunk's arrays to the kernel, and the next chunk would fault their pages in again.
@@ -83,8 +84,9 @@ class WorkerClient:
 
     async def measure_stalls(self) -> None:
         while True:
-            await asyncio.sleep(_WATCHDOG_INTERVAL_S)
-            self.stall_duration_s += _WATCHDOG_INTERVAL_S * bool(self._answers)
+            await sleep_until_tick(_WATCHDOG_INTERVAL_S)
+            is_waiting = len(self._answers) > len(self._unsent_commands)
+            self.stall_duration_s += _WATCHDOG_INTERVAL_S * is_waiting
 
 
 @contextlib.asynccontextmanager

@@ -13,7 +13,7 @@ from msgspec import structs
 
 from dpsplit.common.errors import DpsplitError, FencedError, InvalidInputError, NoSpareCapacityError, UnavailableError
 from dpsplit.common.parallel import count_cores
-from dpsplit.common.tasks import log_progress, run_concurrently
+from dpsplit.common.tasks import log_progress, run_concurrently, sleep_until_tick
 from dpsplit.configuration.endpoints import EdgeEndpoint
 from dpsplit.detector.model import Model, check_model_format
 from dpsplit.edge import worker_messages
@@ -206,9 +206,10 @@ class WorkerPool:
     def _select_worker(self, request: OpenSessionRequest) -> WorkerState:
         if not (workers := self.list_serving_workers()):
             raise UnavailableError(f"the edge {self._runtime.name} cannot serve: {'; '.join(self.list_problems())}")
+        fps = request.camera.fps
         if request.is_standby and not request.is_optional:  # an optional standby is about to take over
-            return min(workers, key=lambda item: (item.is_unreachable, len(item.standby_session_ids)))
-        fps, is_from_other_district = request.camera.fps, request.home_edge != self._runtime.name
+            return min(workers, key=lambda item: (item.is_unreachable, item.rank_standby_load(fps)))
+        is_from_other_district = request.home_edge != self._runtime.name
         spare_workers = [
             item for item in workers if item.has_capacity(fps, is_from_other_district=is_from_other_district)
         ]
@@ -225,7 +226,7 @@ class WorkerPool:
 
     async def _close_expired_sessions(self) -> None:
         while True:
-            await asyncio.sleep(_EXPIRY_CHECK_INTERVAL_S)
+            await sleep_until_tick(_EXPIRY_CHECK_INTERVAL_S)
             now_s = time.time()
             self._close_sessions([name for name, item in self._assignments.items() if item.expires_at_s < now_s])
 
@@ -285,4 +286,4 @@ class WorkerPool:
                 served_spend = self._session_runs[worker].pop(session_id), spend
                 self._served_spends[device_id] = max(served_spend, self._served_spends.get(device_id, served_spend))
                 self._send_served_spend(device_id)
-            await asyncio.sleep(_REPORT_INTERVAL_S)
+            await sleep_until_tick(_REPORT_INTERVAL_S)

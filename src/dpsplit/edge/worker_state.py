@@ -15,8 +15,10 @@ from dpsplit.protocol.messages import OpenSessionRequest
 # A worker that has stalled for this long gets no new session, and nothing waits for it.
 MAX_STALL_S = 1.5
 # Each busy worker pays the fixed cost of its batches, so one is filled up to this fraction of its capacity before the
-# next gets a session. It then answers a frame of all its cameras, at 15 frames/s and in phase, within 14 ms.
-_PACKED_UTILIZATION = 0.2
+# next gets a session. The capacity may still be an estimate, and a crowded camera costs almost three times that.
+_PACKED_UTILIZATION = 1 / 3
+# The same for standby sessions, whose heartbeats would wake an idle worker. It is the load if all of them take over.
+_PACKED_TAKEOVER_UTILIZATION = 0.6
 # The port counts as unreachable after this many recent sessions that ended without a datagram.
 _UNREACHED_SESSION_COUNT, _UNREACHED_WINDOW_S = 2, 30.0
 
@@ -58,9 +60,18 @@ class WorkerState:
         return fps <= self.spare_frame_rate
 
     def rank_load(self, fps: float) -> float:
-        """Return a lower value for a better worker for a new session: fill few workers a little, and then all evenly."""
-        is_light = self.planned_frame_rate + fps <= _PACKED_UTILIZATION * self.report.max_frame_rate
-        return -self.planned_frame_rate if is_light else self.planned_frame_rate
+        """Return a lower value if this worker suits a new session better: fill few in part, and then all evenly."""
+        return self._rank_frame_rate(self.planned_frame_rate + fps, _PACKED_UTILIZATION)
+
+    def rank_standby_load(self, fps: float) -> float:
+        takeover_rate = (len(self.standby_session_ids) + 1) * fps  # it assumes cameras like the new one
+        return self._rank_frame_rate(self.planned_frame_rate + takeover_rate, _PACKED_TAKEOVER_UTILIZATION)
+
+    def _rank_frame_rate(self, frame_rate: float, packed_utilization: float) -> float:
+        is_healthy = not self.report.slowness
+        return (
+            -frame_rate if is_healthy and frame_rate <= packed_utilization * self.report.max_frame_rate else frame_rate
+        )
 
     def allocate_session_id(self, device_id: str, request: OpenSessionRequest) -> int:
         if len(self.device_ids) >= MAX_SESSION_COUNT:

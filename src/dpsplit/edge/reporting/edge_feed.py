@@ -17,7 +17,7 @@ import msgspec
 
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.common.events import Event
-from dpsplit.common.tasks import run_concurrently, run_for_each
+from dpsplit.common.tasks import run_concurrently, run_for_each, sleep_until_tick
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.edge.reporting.detection_publisher import DetectionPublisher
 from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate, StreamSummary
@@ -97,7 +97,6 @@ class EdgeFeed:
         interval_s = min(REPORT_INTERVAL_S, settings.interval_s) if settings else REPORT_INTERVAL_S
 
         async def collect_outputs() -> NoReturn:
-            start_s = time.monotonic()
             while True:
                 command = self._build_command(needs_snapshot=bool(publisher and publisher.needs_snapshot))
                 outputs = [decode_message(answer, FeedOutput) for answer in await exchange(command)]
@@ -105,7 +104,7 @@ class EdgeFeed:
                     self._add_output(output)
                 if publisher and command.needs_snapshot:
                     publisher.add_snapshot(outputs)
-                await asyncio.sleep(interval_s - (time.monotonic() - start_s + 0.005) % interval_s + 0.005)
+                await sleep_until_tick(interval_s)
 
         with contextlib.closing(self._outbox):
             await self._load_saved_state()
