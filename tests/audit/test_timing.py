@@ -15,7 +15,7 @@ def test_estimate_is_the_capacity_of_a_binary_symmetric_channel(flip_probability
     assert information == pytest.approx(5000 * expected_bits, rel=0.06)
 
 
-def test_empty_ticks_after_the_last_frame_hold_no_information():
+def test_empty_slots_after_the_last_frame_hold_no_information():
     bits, frame_numbers = np.random.default_rng(0).integers(2, size=5000), np.arange(4030).clip(max=4000)
     assert measure_information((frame_numbers == 4000).astype(float), frame_numbers, bits) == 0
 

@@ -205,3 +205,15 @@ def test_slow_clock_stays_connected_if_its_keyframes_take_several_periods():
     assert count_reconnections(0.05) == 0
     with expect_open_bug():
         assert count_reconnections(0.5) == 0
+
+
+def test_frames_that_share_an_arrival_time_in_a_backlog_do_not_move_the_offset():
+    schedule, offsets_s = LiveSchedule(15), set()
+    for index in range(60):
+        arrived_at_s = START_S + (30 if index in (31, 32) else index) / 15
+        schedule.add_idle_time(0 if 30 <= index <= 32 else 0.05)
+        if schedule.admit_frame(
+            index / 15, max(arrived_at_s, (START_S + 32.5 / 15) * (index >= 30)), arrived_at_s=arrived_at_s
+        ):
+            offsets_s.add(round(schedule.assignment.offset_s, 4))
+    assert len(offsets_s) == 1

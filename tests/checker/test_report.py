@@ -54,13 +54,13 @@ def test_report_counts_what_the_devices_did(script):
     assert report["frames"] == counts
     assert [district["offloaded_fraction"] for district in report["districts"]] == [200 / 206, None]
     assert not report["metrics"]["D5"]["is_met"]
-    assert report["latency_ms"] == pytest.approx({"p50": 32.25, "p99": 32.25, "max": 200}, abs=0.3)
+    assert report["latency_ms"] == pytest.approx({"p50": 36.25, "p99": 36.25, "max": 200}, abs=0.3)
     assert report["edge_queue_time_ms"] == {"p99": 15, "worst_second_p99": 15}
     medians_ms = {name: phase["p50"] for name, phase in report["phases_ms"].items()}
     send_ms = medians_ms.pop("capture_to_send")
     assert medians_ms == pytest.approx({"network": 0, "edge": 12, "total": send_ms + 10}, abs=0.5)
     assert report["milestones_s"]["first_on_time_frame"] == {"count": 1} | dict.fromkeys(
-        ("p50", "p90", "p99", "last"), 0.1
+        ("p50", "p90", "p99", "last"), 0.2
     )
     assert report["milestones_s"]["upload"]["last"] is None
     assert (report["opened_session_count"], sum(report["edges"]["edge-0"]["served_by_second"])) == (1, 200)
@@ -110,7 +110,7 @@ def test_failover_time_and_other_districts_rate_are_measured(script):
         device.process_frames(range(120))
         script.time_s = max(script.time_s, end_s)
     (fault,) = build_report(check_history(script.directory))["faults"]
-    assert (fault["failover_p95_s"], fault["failover_device_count"]) == (2.1, 1)
+    assert (fault["failover_p95_s"], fault["failover_device_count"]) == (2.2, 1)
     assert (fault["other_districts_rate"], fault["not_offloaded_count"]) == (1, 2 * FPS)
     assert fault["recovery_s"] < 1
 

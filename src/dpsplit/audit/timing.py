@@ -43,6 +43,8 @@ FPS = 15
 FEATURE_NAMES = (
     "interval_s",
     "remaining_ms",
+    "round_trip_ms",
+    "late_percent",
     "cost",
     "size_bytes",
     "transmission_count",

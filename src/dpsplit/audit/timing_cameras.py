@@ -25,7 +25,7 @@ from dpsplit.common.child_process import ParentConnection
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.detector.frames import INPUT_SCALE, Pixels
-from dpsplit.device.device import RELEASE_WAIT_S, Device
+from dpsplit.device.device import Device
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
 from dpsplit.device.link_connection import run_with_link
 from dpsplit.device.result_files import LineFile
@@ -34,7 +34,7 @@ from dpsplit.device.video_pipeline import VideoJob, VideoPipeline
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime
 
-# The control does its pixel work and its output in the event loop of its sockets, and has no limit on class names.
+# The control does its pixel work, its results and its output in the event loop of its sockets, and has no limit on class names.
 SourceKind: TypeAlias = Literal["live", "file", "api", "control"]
 
 DEVICE_ID, _EDGE_NAME = "camera", "edge-0"
@@ -181,7 +181,9 @@ async def _run_control(runtime: Runtime, camera: SecretCamera, on_result: Callab
         on_result(result)
         if lines:
             result = result._replace(class_names=tuple(name * _CONTROL_NAME_FACTOR for name in result.class_names))
-            lines.write_result(ResultFormat(DEVICE_ID, calibration.letterbox, 0).convert_result(result, 0))
+        line = ResultFormat(DEVICE_ID, calibration.letterbox, 0).convert_result(result, 0)
+        if lines:
+            lines.write_result(line)
 
     calibration, lines = camera.calibration, camera.output_path and LineFile(camera.output_path, is_service=False)
     inputs = [calibration.letterbox.resize_image(image, INPUT_SCALE) for image in camera.images]
@@ -189,10 +191,9 @@ async def _run_control(runtime: Runtime, camera: SecretCamera, on_result: Callab
     device = Device(runtime, camera=Camera(view=view), on_result=write_result, home_edge=_EDGE_NAME)
     task = asyncio.create_task(device.run())
     await device.wait_until_online()
-    age_s = 0 if lines else RELEASE_WAIT_S  # without an output, the release follows the pixel work at once
     for index, bit in enumerate(camera.secret_bits):
         captured_at_s = time.monotonic()
-        device.submit_frame(Frame(index, index / camera.fps, captured_at_s - age_s, inputs[bit]))
+        device.submit_frame(Frame(index, index / camera.fps, captured_at_s, inputs[bit]))
         await asyncio.sleep(captured_at_s + 1 / camera.fps - time.monotonic())
     task.cancel()
     await asyncio.wait([task])

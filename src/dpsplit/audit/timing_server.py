@@ -48,6 +48,8 @@ class Observation:
     arrived_at_s: float
     interval_s: float  # since the previous release
     remaining_ms: int
+    round_trip_ms: int
+    late_percent: int
     cost: int
     size_bytes: int
     transmission_count: int = 1
@@ -197,7 +199,15 @@ class TimingServer:
         else:
             previous = self.observations.get(header.sequence - 1)
             interval_s = arrived_at_s - previous.arrived_at_s if previous else 0
-            observation = Observation(arrived_at_s, interval_s, header.remaining_ms, header.cost, len(datagram))
+            observation = Observation(
+                arrived_at_s,
+                interval_s,
+                header.remaining_ms,
+                header.round_trip_ms,
+                header.late_percent,
+                header.cost,
+                len(datagram),
+            )
             self.observations[header.sequence] = observation
             if header.sequence % _LOSS_INTERVAL >= _LOSS_COUNT:
                 self._time_reply(observation, send_reply)

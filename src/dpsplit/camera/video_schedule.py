@@ -34,6 +34,7 @@ _MAX_FIT_DEVIATIONS = 4  # of the short fit's interval from the long fit's; abov
 _MIN_GAP_FACTOR = 1.7  # an interval of this many usual ones has lost a frame
 _JITTER_TOLERANCE_FACTOR = 2.5  # times the timestamps' deviation
 _ARRIVAL_WINDOW_S = 1.0
+_MAX_PROMPT_FRACTION = 0.75  # of the interval between two frames, within which a frame counts as read at once
 _CLOCK_WINDOW_S, _MIN_CLOCK_SAMPLE_COUNT = 3.0, 8  # real seconds
 # The delay may grow this much faster than the clock's measured drift, and by the drift of any oscillator.
 _DRIFT_MARGIN_FACTOR, _MIN_DRIFT = 1.1, 0.001
@@ -188,8 +189,7 @@ class _ArrivalEnvelope:
         self._window_end_s = -math.inf
         self._drift = 0.0  # of a slow clock; the minimum itself follows a fast one
 
-    def observe_delay(self, time_s: float, delay_s: float) -> float:
-        """Return the least delay that a frame with the timestamp `time_s` could have had."""
+    def observe_delay(self, time_s: float, delay_s: float) -> None:
         minima = self._minima
         if time_s < self._window_end_s:
             minima[-1] = min(minima[-1], (delay_s, time_s))
@@ -200,7 +200,10 @@ class _ArrivalEnvelope:
             self._drift = max(0, min(drifts[-3:])) if len(drifts) > 1 else 0
             self._window_end_s = time_s + _ARRIVAL_WINDOW_S
             minima.append((delay_s, time_s))
-        return min(each_s + self._drift * (time_s - at_s) for each_s, at_s in list(minima)[-3:])
+
+    def predict_delay_s(self, time_s: float) -> float:
+        """Return the least delay that a frame with the timestamp `time_s` could have had."""
+        return min(each_s + self._drift * (time_s - at_s) for each_s, at_s in list(self._minima)[-3:])
 
 
 class _PeriodGrid:
@@ -407,8 +410,13 @@ class LiveSchedule:
         self._latest_time_s = time_s
         self._busy_s += now_s - self._advanced_at_s - self._idle_s if self._axis_offset_s is not None else 0
         self._advanced_at_s = now_s
+        arrived_at_s = now_s if arrived_at_s is None else arrived_at_s
+        # Frames that have waited together in the socket can all have the arrival time of the first one.
+        has_waited = self._idle_s < _MIN_IDLE_S and now_s - arrived_at_s > _MAX_PROMPT_FRACTION * intervals_s[0]
+        if not has_waited:
+            self._envelope.observe_delay(time_s, arrived_at_s - time_s)
+        delay_s = self._envelope.predict_delay_s(time_s)
         self._idle_s = 0.0
-        delay_s = self._envelope.observe_delay(time_s, (now_s if arrived_at_s is None else arrived_at_s) - time_s)
         self._plan.add_timestamp(time_s + (self._axis_offset_s or 0))
         if is_first_frame or now_s < self._ready_at_s:
             return None

@@ -48,7 +48,7 @@ _BENCHMARK_FRAME_COUNT = 12
 _LIVE_BENCHMARK_FRAME_COUNT = 3  # a wrong choice of the network lasts only 2 s
 _DECODING_ALLOWANCE_PER_PIXEL_S = 1e-8
 _MIN_GAP_S = 1.0  # after which the slots are sent before the frame is detected
-_MIN_CALL_LEAD_S = 0.025  # from a call of the Python interface to its slot
+_MIN_CALL_LEAD_S = 0.036  # from a call of the Python interface to its slot
 _MAX_CALL_LEAD_S = 0.1
 
 _logger = logging.getLogger(__name__)
@@ -254,7 +254,7 @@ class CameraDevice:
             return
         # The time of the caller's next frame must not show how long these boxes took.
         self._result_at_s = max(self._message_at_s, self._results.expired_at_s)
-        delay_s = self._result_at_s + self._call_lead_s / 3 - time.monotonic()
+        delay_s = self._result_at_s + self._call_lead_s / 4 - time.monotonic()
         self._loop.call_later(delay_s, functools.partial(self._on_result, result))
 
     def _handle_message(self, message: object) -> None:

@@ -24,7 +24,7 @@ from dpsplit.device.transitions import DeliverResult
 from dpsplit.transport.runtime import Runtime
 
 # From a real camera's capture to its release, as `benchmarks/camera_latency.py` measures it behind a long round trip.
-RELEASE_WAIT_S = 0.022
+RELEASE_WAIT_S = 0.026
 
 
 class Device:

@@ -15,6 +15,7 @@ from dpsplit.device.offload_queue import REPLY_TIMEOUT_S
 
 _ANCHOR_STEP_S = 0.02  # an arrival time reaches the link without noise only in these steps
 _WINDOW_COUNT = 300  # frames
+_COLD_FRAME_COUNT = 6  # a run's first frames wait for tables and caches, and are soon forgotten
 _UNCOVERED_COUNT = 1  # of the window's frames that a timely wait could cover, this many may miss their slots
 _MARGIN_S = 0.002
 _RESPONSE_WINDOW_COUNT = 60
@@ -81,6 +82,8 @@ class LiveTiming:
     def _update_wait(self, delay_s: float) -> None:
         self._delays_s.append(delay_s)
         self._frame_count += 1
+        if self._frame_count == 2 * _COLD_FRAME_COUNT:
+            self._delays_s = collections.deque(list(self._delays_s)[_COLD_FRAME_COUNT:], _WINDOW_COUNT)
         if self._frame_count % _UPDATE_INTERVAL_COUNT != 1 and delay_s + _MARGIN_S <= self._wait_s:
             return
         response_times_s = sorted(self._response_times_s)
