@@ -1,0 +1,50 @@
+# Our own RTSP client
+
+## Problem
+
+FFmpeg's RTSP client passes H.264 and H.265 through a parser that ends a frame at the start of the next one. At 15 frames/s that took 67 of the 111 ms that a frame spent on the board ([bug 930](bug-930-rtsp-frame-waits-for-next.md)). The limit is the frame's transfer time plus its decoding.
+
+Seven of 38 mock cameras, each built from a public fault report, also failed: three kinds of bad timestamps, parameter sets with the previous timestamp, a declared but unused reordering, dropped packets, and a refused transport.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| An option of FFmpeg | None reads the marker bit. |
+| GStreamer | It has no Linux wheels. |
+| aiortsp | It has no depacketizer, which is most of the work. |
+| A 216-line prototype that trusts the marker bit and the timestamps | It had met one server, follows no redirect, and detects no loss. |
+| Our client, with PyAV's decoder (chosen) | From the first byte to the decoded picture: 1.5 to 1.7 ms for 320 x 240 on loopback. |
+
+With the old tick schedule still in place, the client alone took the median from sending to the result to 45 to 53 ms in three runs of the mock cameras. A fourth stayed one period late, at 115 ms, which the slots have since removed.
+
+## Mechanisms
+
+The changelog and comments of Retina, and the sources of gortsplib and go2rtc, list some sixty quirks. Most fall to five mechanisms.
+
+**The bitstream delimits pictures.** Timestamps and marker bits are both unreliable, but the first bit of a slice says whether it begins a picture. That end comes a period late, so two earlier signs are checked against it for every picture: the marker, and a constant number of slices. A sign is used until it is wrong once. Cameras without markers, or with one on each slice, are therefore as prompt as others (1.5 and 1.7 ms), where the prototype waits a period for them. A sign that fails for the first time gives one partial picture, and the frames up to the next keyframe are then skipped.
+
+**Packets leave the byte stream before text is parsed.** This one rule covers a packet inside a response, packets before the response to PLAY, stray bytes, and recovery after a truncated packet.
+
+**The SPS is rewritten to allow no reordering.** FFmpeg takes the delay from the SPS. When a picture turns out to be out of order, a new decoder gets the original SPS and the units since the keyframe, so no keyframe interval is lost. The mock with four declared frames went from 385 to 53 ms. The first version passed on the two B-frames that precede the last picture of the first decoder. They spoiled the measured rate, and only 93 of 150 frames had a result.
+
+**A loss restarts the decoder,** which then returns nothing until it has recovered. That also covers periodic intra refresh, which has no keyframe to wait for. A gap in the sequence numbers between two whole pictures one interval apart is no loss, so a restart of the numbers costs nothing. I assumed that the decoder flags a missing reference. For H.265 it drops the pictures, but for H.264 it returned five wrong ones with no flag and no error. So a gap in `frame_num` is a loss too, if the timestamps also have a gap. Either alone would stop good streams: variable rates have gaps in time, and an encoder may number its frames wrongly.
+
+**One offset and one proposal repair timestamps** (`camera/time_axis.py`). A bad timestamp is replaced with the previous time plus the usual interval, which proposes a new offset, and the next frame takes the offset that fits it better. Outliers, steps and repetitions need no separate cases. Only the arrival time tells a jump ahead from a true gap, so it is read for such steps alone. The first version put a measured pause into the replaced time itself. With 38 cameras in one overloaded process, a backlog then looked like a pause, and the axis ran 1.5 s ahead. The pause is now only part of the proposal.
+
+Removing a step back removed the reconnection that had let the frame history recognise a replayed segment. A step back of over 1 s now counts as a new connection there, and shorter ones are matched by timestamp and digest.
+
+## The time of the first byte
+
+One thread reads, decodes and detects, so a frame can wait in the socket. The client therefore takes the kernel's receive time (`SO_TIMESTAMPNS`), by peeking at one byte, which also works below TLS. Linux merges queued segments and keeps the later time: two segments 50 ms apart both read as the second. The error is thus at most the time over which data arrived while the thread was busy. It is a frame's transfer time, unless the thread is more than a period behind.
+
+## What does not work
+
+- **B-frames.** With two of them, a reference frame's first byte arrives three periods before the decoder may return it, which is 200 ms at 15 frames/s. Even a release right after the last B-frame would start at 133 ms. So at most two frames in three are truly on time; we measured 64% and 67%, with every frame intact. The mock camera's check expects 80% `offloaded`, which the old code met only through its wrong labels. Detecting in decoding order would meet it, but would give the background model and the tracker a time that runs backwards.
+- **H.265 with B-frames whose timestamps rise in decoding order** is not recognised as reordered. The picture order count would show it.
+- **UDP** is refused with its cause. Anyone on the camera's network could inject packets, and ONVIF cameras also offer TCP.
+- **Bugs 753 and 759** remain. The first concerns Motion JPEG, which FFmpeg still reads, and the second is about pixels.
+
+## Fuzzing
+
+`tests/support/rtsp_fuzzing.py` plays bytes to the client, the depacketizer and the decoder, from four valid sessions. It accepts only a `DpsplitError` without the password. FUZZ_RESULT Setting up the mocks limits it to about 250 inputs a second, so this is a modest run.
