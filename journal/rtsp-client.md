@@ -26,11 +26,11 @@ The changelog and comments of Retina, and the sources of gortsplib and go2rtc, l
 
 **Packets leave the byte stream before text is parsed.** This one rule covers a packet inside a response, packets before the response to PLAY, stray bytes, and recovery after a truncated packet.
 
-**The SPS is rewritten to allow no reordering.** FFmpeg takes the delay from the SPS. When a picture turns out to be out of order, a new decoder gets the original SPS and the units since the keyframe, so no keyframe interval is lost. The mock with four declared frames went from 385 to 53 ms. The first version passed on the two B-frames that precede the last picture of the first decoder. They spoiled the measured rate, and only 93 of 150 frames had a result.
+**The SPS is rewritten to allow no reordering.** FFmpeg takes the delay from the SPS. When a picture turns out to be out of order, a new decoder gets the original SPS and the units since the keyframe, so no keyframe interval is lost. Timestamps cannot show the order, since they step back for other reasons, and some cameras stamp B-frames in decoding order. H.264's decoder drops such a picture, and for H.265 the client reads the picture order count. The mock with four declared frames went from 385 to 53 ms. The first version passed on the two B-frames that precede the last picture of the first decoder. They spoiled the measured rate, and only 93 of 150 frames had a result.
 
 **A loss restarts the decoder,** which then returns nothing until it has recovered. That also covers periodic intra refresh, which has no keyframe to wait for. A gap in the sequence numbers between two whole pictures one interval apart is no loss, so a restart of the numbers costs nothing. I assumed that the decoder flags a missing reference. For H.265 it drops the pictures, but for H.264 it returned five wrong ones with no flag and no error. So a gap in `frame_num` is a loss too, if the timestamps also have a gap. Either alone would stop good streams: variable rates have gaps in time, and an encoder may number its frames wrongly.
 
-**One offset and one proposal repair timestamps** (`camera/time_axis.py`). A bad timestamp is replaced with the previous time plus the usual interval, which proposes a new offset, and the next frame takes the offset that fits it better. Outliers, steps and repetitions need no separate cases. Only the arrival time tells a jump ahead from a true gap, so it is read for such steps alone. The first version put a measured pause into the replaced time itself. With 38 cameras in one overloaded process, a backlog then looked like a pause, and the axis ran 1.5 s ahead. The pause is now only part of the proposal.
+**One offset and one proposal repair timestamps** (`camera/time_axis.py`). A bad timestamp is replaced with the previous time plus the usual interval, which proposes a new offset, and the next frame takes the offset that fits it better. Outliers, steps and repetitions need no separate cases. Only the arrival time tells a jump ahead from a true gap, so it is read for such steps alone. The first version put a measured pause into the replaced time itself. With 38 cameras in one overloaded process, a backlog then looked like a pause, and the axis ran 1.5 s ahead. The pause is now only part of the proposal. Of 15 further mock cameras that I wrote afterwards, one failed: its frames shared timestamps in threes, and the connection began inside a group. Each repetition had renewed the proposal, so none ever fitted.
 
 Removing a step back removed the reconnection that had let the frame history recognise a replayed segment. A step back of over 1 s now counts as a new connection there, and shorter ones are matched by timestamp and digest.
 
@@ -41,7 +41,6 @@ One thread reads, decodes and detects, so a frame can wait in the socket. The cl
 ## What does not work
 
 - **B-frames.** With two of them, a reference frame's first byte arrives three periods before the decoder may return it, which is 200 ms at 15 frames/s. Even a release right after the last B-frame would start at 133 ms. So at most two frames in three are truly on time; we measured 64% and 67%, with every frame intact. The mock camera's check expects 80% `offloaded`, which the old code met only through its wrong labels. Detecting in decoding order would meet it, but would give the background model and the tracker a time that runs backwards.
-- **H.265 with B-frames whose timestamps rise in decoding order** is not recognised as reordered. The picture order count would show it.
 - **UDP** is refused with its cause. Anyone on the camera's network could inject packets, and ONVIF cameras also offer TCP.
 - **Bugs 753 and 759** remain. The first concerns Motion JPEG, which FFmpeg still reads, and the second is about pixels.
 

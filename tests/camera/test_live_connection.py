@@ -8,7 +8,7 @@ from dpsplit.camera.rtsp.nal_units import H264
 from dpsplit.camera.source import TruncatedRecordingError
 from dpsplit.camera.stream_repetitions import StreamRepetitions
 from dpsplit.camera.video import parse_source, probe_source, read_frames
-from dpsplit.common.errors import InvalidInputError
+from dpsplit.common.errors import InvalidInputError, UnavailableError
 from tests.support.rtsp_camera import MockCamera, encode_pictures, interleave_packet, packetize_pictures
 from tests.support.video import RtspServer, write_test_pattern
 
@@ -63,6 +63,11 @@ def test_frames_that_a_connection_sends_again_are_repeated(first_repeated_number
             live_pictures = itertools.islice(connection.read_pictures(), len(pictures + repeated_pictures))
             verdicts = list(map(repetitions.record_picture, live_pictures))
     assert verdicts == [False] * len(pictures) + [True] * len(repeated_pictures)
+
+
+def test_session_without_video_names_the_transport():
+    with MockCamera(stream=GOODBYE) as camera, pytest.raises(UnavailableError, match="no video over TCP"):
+        probe_source(parse_source(camera.url))
 
 
 def test_oversized_stream_is_refused_with_its_size():

@@ -38,11 +38,12 @@ def test_small_outliers_do_not_accumulate(jump_s):
 
 @pytest.mark.parametrize("pattern", [[0, 0], [0, 0, 0], [0, 1, 2, 2, 4]])
 @pytest.mark.parametrize("fps", [5, 15, 30])
-def test_repeated_timestamps_are_spread(pattern, fps):
+@pytest.mark.parametrize("start", [0, 1, 2])
+def test_repeated_timestamps_are_spread(pattern, fps, start):
     times_s = np.arange(60) / fps
     timestamps_s = [(index - index % len(pattern) + pattern[index % len(pattern)]) / fps for index in range(60)]
-    converted_s = convert_timestamps(timestamps_s, times_s)
-    assert np.diff(converted_s[9:]) == pytest.approx(1 / fps)
+    converted_s = convert_timestamps(timestamps_s[start:], times_s[start:])
+    assert np.diff(converted_s[12:]) == pytest.approx(1 / fps)
 
 
 def test_gaps_jitter_and_changes_of_rate_are_kept():

@@ -32,7 +32,8 @@ from dpsplit.common.errors import InvalidInputError, UnavailableError
 KEYFRAME_TIMEOUT_S = 600
 _KEYFRAME_MESSAGE_DELAY_S = 3
 _LOSS_MESSAGE_INTERVAL_S = 60
-_PROBE_DURATION_S = 0.5  # of timestamps, from which the rate is measured
+_PROBE_FRAME_COUNT = 9  # whose intervals give the rate
+_MAX_PROBE_DURATION_S = 1  # for a slow camera
 _MAX_JITTER_FACTOR = 1.9  # of the median interval; a longer one is a gap
 _RATE_TOLERANCE = 0.1  # within which a measured rate confirms the stated one
 _SENDER_REPORT_STRUCT = struct.Struct("IQ")  # the start of FFmpeg's `AVRTCPSenderReport`: the source and the NTP time
@@ -142,6 +143,8 @@ class _RtspConnection(LiveConnection):
                 self._idle_s = self._client.idle_s
                 self._is_reordered = decoder.is_reordered
                 yield unit.stamp, frames
+        if unit is None and not self._stop.is_set():
+            raise UnavailableError(f"{self._source} has accepted a session, but has sent no video over TCP")
         if unit and self.duration_s:
             yield unit.stamp, decoder.flush_frames()
 
@@ -207,7 +210,7 @@ def probe_live_source(source: VideoSource) -> VideoProperties:
         times_s = [0.0]
         for each in pictures if source.kind == "rtsp" else ():
             times_s.append(each.time_s)
-            if each.time_s >= _PROBE_DURATION_S and len(times_s) > 2:
+            if len(times_s) > _PROBE_FRAME_COUNT or (each.time_s >= _MAX_PROBE_DURATION_S and len(times_s) > 2):
                 break
     fps = _choose_fps(connection.stated_fps, [later - earlier for earlier, later in itertools.pairwise(times_s)])
     return VideoProperties(picture.letterbox, fps, connection.duration_s, fps, orientation=picture.orientation)

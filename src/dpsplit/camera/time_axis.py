@@ -77,5 +77,6 @@ class TimeAxis:
         time_s = self._time_s + interval_s
         pause_s = min(elapsed_s, arrived_at_s - self._arrived_at_s) - interval_s
         skipped_count = round(pause_s / interval_s) if pause_s > _MIN_PAUSE_S else 0
-        self._proposed_offset_s = time_s + skipped_count * interval_s - timestamp_s
+        if not self._repetition_count:  # the next timestamp counts from the first frame that had this one
+            self._proposed_offset_s = time_s + skipped_count * interval_s - timestamp_s
         return time_s

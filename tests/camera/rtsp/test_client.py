@@ -126,12 +126,18 @@ def test_request_from_the_server_is_answered():
 
 
 @pytest.mark.parametrize(
-    "response", [format_response(461), format_response(200, "Transport: RTP/AVP;unicast;server_port=6970-6971")]
+    "response",
+    [
+        format_response(461),
+        format_response(400),
+        format_response(200, "Transport: RTP/AVP;unicast;server_port=6970-6971"),
+        format_response(200, "Transport: RTP/AVP;multicast;ttl=1"),
+    ],
 )
 def test_camera_without_tcp_is_refused_with_the_cause(response):
     with (
         MockCamera(lambda method, *_: response if method == "SETUP" else None) as camera,
-        pytest.raises(RtspError, match="only over UDP; enable RTP over TCP"),
+        pytest.raises(RtspError, match=r"(enable|allow) RTP over TCP"),
     ):
         count_units(camera.url)
 

@@ -40,9 +40,9 @@ def declare_reordering(codec, pictures, monkeypatch):
         is_sps = codec.get_type(unit) == codec.sps_type
         return sequence_parameters.parse_sequence_parameters(codec, unit).unit_without_reordering if is_sps else unit
 
-    original = sequence_parameters._encode_golombs
+    original = sequence_parameters.encode_golombs
     with monkeypatch.context() as patches:
-        patches.setattr(sequence_parameters, "_encode_golombs", encode_golombs)
+        patches.setattr(sequence_parameters, "encode_golombs", encode_golombs)
         return [(number, [convert_unit(unit) for unit in units]) for number, units in pictures]
 
 
@@ -75,6 +75,15 @@ def test_b_frames_come_in_presentation_order(codec):
     assert list_numbers(results) == [0, *range(3, 40)]  # the first reordered frame has left before its B-frames came
     assert [decoded.stamp.timestamp // FRAME_TICKS for result in results for decoded in result] == list_numbers(results)
     assert decoder.is_reordered
+
+
+@pytest.mark.parametrize("codec", [H264, H265])
+@pytest.mark.parametrize(("parameters", "step"), [(B_FRAMES, 1), ("", -1)])
+def test_reordering_is_recognised_whatever_the_timestamps(codec, parameters, step):
+    pictures = [(step * index, units) for index, (_, units) in enumerate(encode_pictures(codec, parameters))]
+    decoder, results = decode_groups(codec, packetize_pictures(codec, pictures))
+    assert list_numbers([*results, decoder.flush_frames()])[-37:] == list(range(3, 40))
+    assert decoder.is_reordered == bool(parameters)
 
 
 @pytest.mark.parametrize("codec", [H264, H265])

@@ -175,10 +175,11 @@ class RtspClient:
         response = self._call_method("SETUP", track.setup_url, {"Transport": "RTP/AVP/TCP;unicast;interleaved=0-1"})
         self._session = response.get_header("session").partition(";")[0].strip()
         transport = response.get_header("transport")
-        is_udp = "_port=" in transport and not re.search("(?i)TCP|interleaved", transport)
+        is_udp = re.search("(?i)port=|multicast|UDP", transport) and not re.search("(?i)TCP|interleaved", transport)
         if response.status == _UNSUPPORTED_TRANSPORT_STATUS or is_udp:
             raise RtspError("it offers RTP only over UDP; enable RTP over TCP (interleaved) in the camera's settings")
-        _check_status("SETUP", response)
+        if response.status // 100 != 2:
+            raise RtspError(f"{_describe_status('SETUP', response)}; it must allow RTP over TCP, and one more session")
         channel = min(parse_number(r"interleaved *= *(\d+)", transport) or 0, 254)
         self._parser.channels = (channel, channel + 1)
         ssrc = parse_number(r"ssrc *= *(?:0x)?([0-9a-f]+)", transport, 16)

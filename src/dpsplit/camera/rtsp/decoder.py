@@ -10,11 +10,11 @@ import functools
 from typing import Any, NamedTuple
 
 import av
-from av.video.frame import PictureType
 
 from dpsplit.camera.rtsp.access_units import MAX_STEP_FACTOR, AccessUnit, Stamp
 from dpsplit.camera.rtsp.nal_units import H264, Codec, join_nal_units
 from dpsplit.camera.rtsp.sequence_parameters import SequenceParameters, parse_sequence_parameters
+from dpsplit.camera.rtsp.slice_headers import is_h264_reference_missing, is_h265_out_of_order
 from dpsplit.camera.source import DECODER_OPTIONS
 
 _MAX_PARAMETER_SET_COUNT = 32
@@ -44,7 +44,7 @@ class UnitDecoder:
         self._replay_units: list[tuple[int, AccessUnit]] = []
         self._returned_index = 0  # the `pts` of the latest frame that was returned
         self._is_replaying = False  # until the new decoder has reached that frame
-        self._latest_timestamp: int | None = None  # of a frame from the present decoder
+        self._has_frame = False  # from the present decoder
         self.context = self._create_context()
 
     def decode_unit(self, unit: AccessUnit) -> list[DecodedFrame]:
@@ -65,8 +65,7 @@ class UnitDecoder:
         frames = self._feed_unit(self._unit_count, unit)
         if not self.is_reordered and self._shows_reordering(unit, frames):
             frames = self._allow_reordering()
-        if frames:
-            self._latest_timestamp = unit.stamp.timestamp
+        self._has_frame |= bool(frames)
         return self._attach_stamps(frames or [])
 
     def flush_frames(self) -> list[DecodedFrame]:
@@ -74,20 +73,23 @@ class UnitDecoder:
 
     def _lacks_reference(self, unit: AccessUnit) -> bool:
         """A relay can drop a picture before it numbers the packets. Faulty frame numbers alone are no loss."""
-        if unit.is_keyframe or len(self._recent_units) < 2 or not self.parameters:
+        if self.codec is not H264 or unit.is_keyframe or len(self._recent_units) < 2 or not self.parameters:
             return False
         earlier, previous = self._recent_units
         previous_step = previous.stamp.timestamp - earlier.stamp.timestamp
         has_gap = unit.stamp.timestamp - previous.stamp.timestamp > MAX_STEP_FACTOR * previous_step
-        return has_gap and self.parameters.is_reference_missing(previous.slices[0], unit.slices[0])
+        return has_gap and is_h264_reference_missing(self.parameters, previous.slices[0], unit.slices[0])
 
     def _shows_reordering(self, unit: AccessUnit, frames: list[av.VideoFrame] | None) -> bool:
         """FFmpeg drops a picture of H.264 that is out of order, and returns one of H.265."""
-        if self._latest_timestamp is None or frames is None:
+        if not self._has_frame or frames is None:
             return False
-        if not frames:
-            return self.codec is H264
-        return frames[0].pict_type == PictureType.B and unit.stamp.timestamp < self._latest_timestamp
+        if self.codec is H264:
+            return not frames
+        if unit.is_keyframe or not self.parameters:
+            return False
+        pps = max(reversed(self._parameter_sets), key=self.codec.get_type)  # the latest one
+        return is_h265_out_of_order(self.parameters, pps, self._recent_units[0].slices[0], unit.slices[0])
 
     def _allow_reordering(self) -> list[av.VideoFrame]:
         self.is_reordered = True
@@ -104,7 +106,7 @@ class UnitDecoder:
 
     def _restart_decoder(self) -> None:
         self.context = self._create_context()
-        self._latest_timestamp = None
+        self._has_frame = False
         self._replay_units = []
         self._is_replaying = False
 
@@ -142,7 +144,7 @@ class UnitDecoder:
         try:
             return self.context.decode(packet)
         except av.FFmpegError:  # decoders report damaged data with many codes
-            self.has_error |= self._latest_timestamp is not None
+            self.has_error |= self._has_frame
             return None
 
     def _attach_stamps(self, frames: list[av.VideoFrame]) -> list[DecodedFrame]:

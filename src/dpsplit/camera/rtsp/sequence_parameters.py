@@ -4,16 +4,13 @@ An SPS states how many pictures may be reordered, and the decoder holds that man
 FFmpeg has no option against that. The field names are those of H.264 (7.3.2.1, E.1) and H.265 (7.3.2.2, 7.3.3).
 """
 
-import re
 from typing import NamedTuple
 
+from dpsplit.camera.rtsp.bits import BitReader, build_unit, encode_golombs
 from dpsplit.camera.rtsp.nal_units import H264, Codec
 
 _MAX_SIZE_BYTES = 4096
-_MAX_GOLOMB_PREFIX_BITS = 32
-_MAX_SLICE_PREFIX_BYTES = 12  # up to the end of frame_num
-_MAX_FRAME_NUMBER_BITS = 16
-_H264_REFERENCE_MASK = 0x60  # nal_ref_idc
+_MAX_COUNTER_BITS = 16
 _H264_CHROMA_PROFILES = (44, 83, 86, 100, 110, 118, 122, 128, 134, 135, 138, 139, 244)
 _H265_PROFILE_BITS = 88
 _H265_LEVEL_BITS = 8
@@ -25,30 +22,14 @@ class SequenceParameters(NamedTuple):
     height: int
     unit_without_reordering: bytes
     frame_number_size_bits: int = 0  # of H.264's frame_num, or 0 if a gap in it means no loss
-
-    def is_reference_missing(self, previous_slice: bytes, next_slice: bytes) -> bool:
-        """Take slices of two successive pictures, of which the second is no keyframe.
-
-        FFmpeg conceals a missing picture of H.264 without any sign. It drops the pictures that need one of H.265.
-        """
-        try:
-            step = self._read_frame_number(next_slice) - self._read_frame_number(previous_slice)
-        except EOFError:
-            return False
-        max_step = 1 if previous_slice[0] & _H264_REFERENCE_MASK else 0
-        return step % 2**self.frame_number_size_bits > max_step
-
-    def _read_frame_number(self, unit: bytes) -> int:
-        reader = _BitReader(unit[1:_MAX_SLICE_PREFIX_BYTES])
-        reader.skip_golombs(3)  # first_mb_in_slice, slice_type and pic_parameter_set_id
-        return reader.read_bits(self.frame_number_size_bits)
+    order_count_size_bits: int = 0  # of H.265's slice_pic_order_cnt_lsb
 
 
 def parse_sequence_parameters(codec: Codec, unit: bytes) -> SequenceParameters | None:
     """Return None if `unit` is malformed."""
     if len(unit) > _MAX_SIZE_BYTES:
         return None
-    reader = _BitReader(unit)
+    reader = BitReader(unit)
     try:
         reader.read_bits(8 * codec.header_size_bytes)
         return _parse_h264(reader) if codec is H264 else _parse_h265(reader)
@@ -56,45 +37,13 @@ def parse_sequence_parameters(codec: Codec, unit: bytes) -> SequenceParameters |
         return None
 
 
-class _BitReader:
-    def __init__(self, unit: bytes) -> None:
-        self.bits = "".join(f"{byte:08b}" for byte in unit.replace(b"\0\0\3", b"\0\0"))
-        self.position = 0
-
-    def read_bits(self, count: int) -> int:
-        self.position += count
-        if self.position > len(self.bits):
-            raise EOFError
-        return int(self.bits[self.position - count : self.position] or "0", 2)
-
-    def read_golomb(self) -> int:
-        first_one = self.bits.find("1", self.position, self.position + _MAX_GOLOMB_PREFIX_BITS + 1)
-        if first_one < 0:
-            raise EOFError
-        return self.read_bits(2 * (first_one - self.position) + 1) - 1
-
-    def skip_golombs(self, count: int) -> None:
-        for _ in range(count):
-            self.read_golomb()
-
-
-def _encode_golombs(*values: int) -> str:
-    return "".join(f"{value + 1:b}".zfill(2 * (value + 1).bit_length() - 1) for value in values)
-
-
-def _build_unit(bits: str) -> bytes:
-    """Take the bits up to the stop bit, and insert emulation prevention bytes."""
-    bits += "0" * (-len(bits) % 8)
-    return re.sub(b"\0\0(?=[\0-\3])", b"\0\0\3", int(bits, 2).to_bytes(len(bits) // 8))
-
-
-def _parse_h264(reader: _BitReader) -> SequenceParameters:
+def _parse_h264(reader: BitReader) -> SequenceParameters:
     profile = reader.read_bits(8)
     reader.read_bits(16)  # constraint flags and level_idc
     reader.read_golomb()  # seq_parameter_set_id
     if profile in _H264_CHROMA_PROFILES:
         _skip_h264_chroma_fields(reader)
-    frame_number_size_bits = min(reader.read_golomb() + 4, _MAX_FRAME_NUMBER_BITS)
+    frame_number_size_bits = min(reader.read_golomb() + 4, _MAX_COUNTER_BITS)
     order_count_type = reader.read_golomb()
     if order_count_type == 0:
         reader.read_golomb()  # log2_max_pic_order_cnt_lsb_minus4
@@ -118,11 +67,11 @@ def _parse_h264(reader: _BitReader) -> SequenceParameters:
     else:
         prefix = reader.bits[: reader.position - 1] + "1" + "0" * 8
     # bitstream_restriction_flag, no limits on vectors or sizes, max_num_reorder_frames = 0, max_dec_frame_buffering
-    restriction = "11" + _encode_golombs(0, 0, 15, 15, 0, reference_count)
-    return SequenceParameters(width, height, _build_unit(prefix + restriction + "1"), frame_number_size_bits)
+    restriction = "11" + encode_golombs(0, 0, 15, 15, 0, reference_count)
+    return SequenceParameters(width, height, build_unit(prefix + restriction + "1"), frame_number_size_bits)
 
 
-def _skip_h264_chroma_fields(reader: _BitReader) -> None:
+def _skip_h264_chroma_fields(reader: BitReader) -> None:
     is_444 = reader.read_golomb() == 3  # chroma_format_idc
     reader.read_bits(is_444)
     reader.skip_golombs(2)  # bit depths
@@ -138,7 +87,7 @@ def _skip_h264_chroma_fields(reader: _BitReader) -> None:
                 break
 
 
-def _skip_h264_vui(reader: _BitReader) -> None:
+def _skip_h264_vui(reader: BitReader) -> None:
     """Stop before bitstream_restriction_flag."""
     if reader.read_bits(1) and reader.read_bits(8) == _EXTENDED_ASPECT_RATIO:
         reader.read_bits(32)
@@ -161,7 +110,7 @@ def _skip_h264_vui(reader: _BitReader) -> None:
     reader.read_bits(has_hrd_parameters + 1)  # low_delay_hrd_flag and pic_struct_present_flag
 
 
-def _parse_h265(reader: _BitReader) -> SequenceParameters:
+def _parse_h265(reader: BitReader) -> SequenceParameters:
     reader.read_bits(4)  # sps_video_parameter_set_id
     sub_layer_count = reader.read_bits(3)  # sps_max_sub_layers_minus1
     reader.read_bits(1 + _H265_PROFILE_BITS + _H265_LEVEL_BITS)
@@ -176,10 +125,12 @@ def _parse_h265(reader: _BitReader) -> SequenceParameters:
     width = reader.read_golomb()
     height = reader.read_golomb()
     reader.skip_golombs(4 * reader.read_bits(1))  # the conformance window
-    reader.skip_golombs(3)  # bit depths and log2_max_pic_order_cnt_lsb_minus4
+    reader.skip_golombs(2)  # bit depths
+    order_count_size_bits = min(reader.read_golomb() + 4, _MAX_COUNTER_BITS)
     ordering_count = 1 + sub_layer_count * reader.read_bits(1)
     bits = reader.bits[: reader.position]
     for _ in range(ordering_count):
-        bits += _encode_golombs(reader.read_golomb(), 0, 0)  # sps_max_dec_pic_buffering_minus1 stays
+        bits += encode_golombs(reader.read_golomb(), 0, 0)  # sps_max_dec_pic_buffering_minus1 stays
         reader.skip_golombs(2)  # sps_max_num_reorder_pics and sps_max_latency_increase_plus1
-    return SequenceParameters(width, height, _build_unit(bits + reader.bits[reader.position :].rstrip("0")))
+    unit = build_unit(bits + reader.bits[reader.position :].rstrip("0"))
+    return SequenceParameters(width, height, unit, order_count_size_bits=order_count_size_bits)
