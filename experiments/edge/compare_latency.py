@@ -12,11 +12,11 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path("benchmarks").resolve()))
 
+from edge_load import dpsplit_edge, workload
+
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.protocol import datagrams
 from dpsplit.transport.network import Network
-
-from edge_load import dpsplit_edge, workload
 
 BENCHMARK_DIRECTORY = Path(__file__).resolve().parents[2] / "benchmarks"
 build_new_workload = workload.build_workload

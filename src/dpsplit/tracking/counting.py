@@ -13,7 +13,7 @@ from dpsplit.tracking.bits import iterate_bits
 from dpsplit.tracking.compilation import Array, Record, compile_cached, compile_inline
 from dpsplit.tracking.lines import compute_distance
 from dpsplit.tracking.motion import MIN_UPRIGHT_ASPECT
-from dpsplit.tracking.records import MAX_TRACK_COUNT, MIN_COUNTED_SCORE, TrackedFrames, build_dtype
+from dpsplit.tracking.records import MAX_TRACK_COUNT, MIN_COUNTED_SCORE, TrackedFrames, build_dtype, clear_row
 from dpsplit.tracking.scene_states import COVERED, MOVED
 from dpsplit.tracking.vector import prefetch_bytes, prefetch_rows
 
@@ -110,8 +110,8 @@ class TrackCounter:
 
     def clear_layout(self, session_id: int) -> None:
         """Remove the session's lines and zones, and touch its pages, so that their faults delay no frame."""
-        self._layouts.view(np.uint8).reshape(len(self._layouts), -1)[session_id] = 0
-        self._paths.view(np.uint8)[session_id] = 0
+        clear_row(self._layouts, session_id)
+        clear_row(self._paths, session_id)
 
     def set_layout(self, session_id: int, layout: CameraLayout, letterbox: Letterbox) -> None:
         """Replace the session's lines and zones, and forget the sides on which its tracks were."""
@@ -133,12 +133,13 @@ class TrackCounter:
     def update_layout(self, session_id: int, layout: CameraLayout, letterbox: Letterbox) -> None:
         """Replace the session's lines and zones. Crossings in progress continue on the lines whose points stay."""
         record, paths = self._layouts[session_id], self._paths[session_id]
-        old_record = record.copy()
+        old_lines = record["lines"][: record["line_count"]].tolist()
+        old_counts = record["frame_count"], record["slot_bits"]
         self.set_layout(session_id, layout, letterbox)
-        old_lines, lines = (item["lines"][: item["line_count"]].tolist() for item in (old_record, record))
+        lines = record["lines"][: record["line_count"]].tolist()
         if not any(line in old_lines for line in lines):
             return
-        record["frame_count"], record["slot_bits"] = old_record["frame_count"], old_record["slot_bits"]
+        record["frame_count"], record["slot_bits"] = old_counts
         old_indexes = np.array([old_lines.index(line) if line in old_lines else -1 for line in lines])
         _reindex_lines(paths, record["lines"][: len(lines)], old_indexes)
 

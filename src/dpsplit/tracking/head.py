@@ -41,6 +41,7 @@ class Head:
         histories = np.zeros(
             (records.MAX_HISTORY_LENGTH, session_count, records.MAX_TRACK_COUNT), records.HISTORY_DTYPE
         )
+        self._history_bytes = histories.view(np.uint8)
         self._arrays = records.SessionArrays(
             np.zeros(session_count, records.SESSION_DTYPE),
             np.zeros((session_count, records.MAX_HISTORY_LENGTH), records.PENDING_DTYPE),
@@ -58,7 +59,8 @@ class Head:
 
     def reset_session(self, session_id: int, *, fps: float, letterbox: Letterbox, first_track_id: int = 0) -> None:
         """Discard the session's tracks, and the frames that wait for the smoother."""
-        self._arrays.sessions[session_id] = self._arrays.regions[session_id] = 0
+        records.clear_row(self._arrays.sessions, session_id)
+        records.clear_row(self._arrays.regions, session_id)
         session = self._arrays.sessions[session_id]
         session["history_length"] = _compute_history_length(fps)
         session["picture"], session["fps"] = letterbox.picture_box, fps
@@ -66,10 +68,11 @@ class Head:
         session["status_probabilities"], session["object_count"] = INITIAL_PROBABILITIES, 1
 
     def allocate_session(self, session_id: int, *, fps: float) -> None:
-        """Touch the session's pages, so that their faults delay no release."""
-        arrays = self._arrays._replace(histories=self._arrays.histories[:, :, : _compute_history_length(fps)])
-        for array in arrays:
-            array[session_id] = array[session_id].copy()
+        """Touch the pages of a session that `reset_session` has yet to start, so that their faults delay no release."""
+        arrays = self._arrays
+        for array in (arrays.sessions, arrays.pending, arrays.tracks, arrays.candidates, arrays.regions):
+            records.clear_row(array, session_id)
+        self._history_bytes[: _compute_history_length(fps), session_id] = 0
 
     def process_releases(
         self,

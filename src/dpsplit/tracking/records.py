@@ -24,6 +24,11 @@ def build_dtype(**fields: object) -> np.dtype[np.void]:
     return np.dtype(list(fields.items()), align=True)
 
 
+def clear_row(array: Array, index: int) -> None:
+    """Set `array[index]` to zero. NumPy's own assignment goes through each field of each record."""
+    array[index : index + 1].view(np.uint8).fill(0)
+
+
 SESSION_DTYPE = build_dtype(
     frame_count=np.int64,  # a frame's number is the count before it
     output_count=np.int64,
