@@ -19,6 +19,7 @@ from dpsplit.protocol.method import Method
 from dpsplit.transport import datagram_client, datagram_server
 from dpsplit.transport.network import Network
 from dpsplit.transport.rpc_server import serve_methods
+from dpsplit.transport.udp_sockets import connect_udp_socket
 from tests.support.deployment import Deployment, wait_until
 
 ECHO = Method("echo", bytes, bytes, [Role.DEVICE], uses_datagrams=True)
@@ -140,6 +141,17 @@ async def test_reply_larger_than_its_request_is_not_sent(server, device):
     with pytest.raises(UnavailableError, match="no answer"):
         await call_echo(device, server.endpoint, b"amplify", timeout_s=1)
     assert server.callers
+
+
+async def test_request_that_has_waited_in_the_buffer_is_dropped(server, device):
+    await call_echo(device, server.endpoint)
+    requests = [datagram_calls.build_key_request() for _ in range(2)]
+    with connect_udp_socket(server.endpoint.host, server.endpoint.port) as udp_socket:
+        udp_socket.send(requests[0])
+        time.sleep(datagram_server.MAX_QUEUE_TIME_S + 0.1)  # noqa: ASYNC251 (the server shares this event loop)
+        udp_socket.send(requests[1])
+        reply = await asyncio.get_running_loop().sock_recv(udp_socket, MAX_DATAGRAM_BYTES)
+    assert datagram_calls.read_reply_id(reply) == datagram_calls.read_request_id(requests[1])
 
 
 async def test_altered_request_reaches_no_handler(server, device, call_keys):

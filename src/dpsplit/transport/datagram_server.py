@@ -1,12 +1,13 @@
 """A server's end of the calls in `protocol/datagram_calls.py`, on the UDP port with the number of its TCP port.
 
-Overload costs no throughput: the kernel drops what the socket's buffer cannot hold, a request whose caller has stopped
-waiting reaches no handler, and a retransmission is answered from memory.
+Overload costs no throughput: a request that has waited too long in the socket's buffer is dropped before any
+cryptography, one whose caller has stopped waiting reaches no handler, and a retransmission is answered from memory.
 """
 
 import asyncio
 import collections
 import socket
+import struct
 import time
 from collections.abc import Awaitable, Callable
 from typing import Any
@@ -31,6 +32,8 @@ MAX_RUNNING_COUNT_PER_KEY = 8
 RECEIVE_BUFFER_BYTES = 2**21
 # Other tasks run after this many datagrams.
 _MAX_READ_COUNT = 64
+# Under overload every request waits about this long, so a caller's two exchanges and a commit fit into its timeout.
+MAX_QUEUE_TIME_S = 0.5
 # A signature serves every device that asks within this time, which shortens their deadlines by as much.
 _SIGNATURE_LIFETIME_MS = 100
 _CLEANUP_INTERVAL_S = 1.0
@@ -39,7 +42,9 @@ _PACKET_INFO_OPTIONS = {
     socket.AF_INET: (socket.IPPROTO_IP, _IP_PKTINFO),
     socket.AF_INET6: (socket.IPPROTO_IPV6, socket.IPV6_RECVPKTINFO),
 }
-_PACKET_INFO_BYTES = socket.CMSG_SPACE(20)
+_SO_TIMESTAMPNS = 35
+_TIMESPEC_STRUCT = struct.Struct("@ll")
+_ANCILLARY_BYTES = socket.CMSG_SPACE(_TIMESPEC_STRUCT.size) + socket.CMSG_SPACE(20)
 
 
 class CallKey:
@@ -102,6 +107,7 @@ class DatagramServer:
         udp_socket.setblocking(False)
         enlarge_buffers(udp_socket, RECEIVE_BUFFER_BYTES)
         udp_socket.setsockopt(*_PACKET_INFO_OPTIONS[udp_socket.family], True)
+        udp_socket.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, True)
         loop = asyncio.get_running_loop()
         is_readable = asyncio.Event()
         while True:
@@ -114,7 +120,7 @@ class DatagramServer:
             for _ in range(_MAX_READ_COUNT):
                 await self._free_slots.acquire()
                 try:
-                    request, packet_info, _, address = udp_socket.recvmsg(MAX_DATAGRAM_BYTES + 1, _PACKET_INFO_BYTES)
+                    request, packet_info, address = _receive_recent_request(udp_socket)
                 except BlockingIOError:
                     self._free_slots.release()
                     break
@@ -174,6 +180,19 @@ class DatagramServer:
             self._running_counts[key_digest] -= 1
             if not self._running_counts[key_digest]:
                 del self._running_counts[key_digest]
+
+
+def _receive_recent_request(udp_socket: socket.socket) -> tuple[bytes, list[tuple[int, int, bytes]], Any]:
+    """Return the first datagram within `MAX_QUEUE_TIME_S`, its packet information and its source.
+
+    Raise BlockingIOError if there is none. The kernel stamps with the wall clock, so a step drops those then queued.
+    """
+    while True:
+        request, ancillary_data, _, address = udp_socket.recvmsg(MAX_DATAGRAM_BYTES + 1, _ANCILLARY_BYTES)
+        (_, _, timestamp), *packet_info = ancillary_data  # the socket's own level precedes that of IP
+        seconds, nanoseconds = _TIMESPEC_STRUCT.unpack(timestamp)
+        if time.time() - seconds - nanoseconds / 1e9 <= MAX_QUEUE_TIME_S:
+            return request, packet_info, address
 
 
 def _clear_interface(level: int, kind: int, packet_info: bytes) -> tuple[int, int, bytes]:
