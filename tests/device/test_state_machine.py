@@ -357,6 +357,16 @@ def test_every_frame_is_released_over_a_slow_link_and_the_edge_is_kept(round_tri
     assert not world.list_actions(transitions.CloseSession) and world.machine.sessions.state is State.STEADY
 
 
+def test_devices_that_start_together_renew_in_different_frames():
+    def count_frames_until_renewal(rank):
+        world = World(rank=rank).go_online()
+        while not world.list_actions(transitions.ReserveBudget):
+            world.run_frames(1)
+        return world.frame_index
+
+    assert len(set(map(count_frames_until_renewal, (0, 0.3, 0.6)))) == 3
+
+
 def test_nothing_is_sent_between_the_noise_and_its_release():
     world = World().go_online()
     world.run_frames(3)

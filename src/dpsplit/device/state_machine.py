@@ -6,6 +6,7 @@ only the payload: every header, size, cost, outcome and transmission time is the
 """
 
 import math
+import random
 
 from dpsplit.detector.replies import get_activity
 from dpsplit.device import transitions
@@ -62,6 +63,7 @@ class DeviceStateMachine:
         "_released_at_s",
         "_reply_sequence",
         "_reserve_check_interval",
+        "_reserve_check_phase",
         "_sequence",
         "_slot_at_s",
         "_timestamp_s",
@@ -94,6 +96,8 @@ class DeviceStateMachine:
         self._sequence = 0
         self._reply_sequence = 0
         self._reserve_check_interval = math.ceil(_RESERVE_CHECK_INTERVAL_S * limits.fps)
+        # Devices that start together must not renew their grants in the same frame.
+        self._reserve_check_phase = int(random.random() * self._reserve_check_interval)
         self._max_gap_s = max(_MIN_IDLE_DURATION_S, 3 / limits.fps)
         self._slot_at_s = now_s
         self._next_slot_s = -math.inf
@@ -226,8 +230,8 @@ class DeviceStateMachine:
             slot.reason = cost
             self._idle_reason = cost
         self._queue.add_slot(slot, now_s)
-        is_check_due = slot.sequence % self._reserve_check_interval == 0  # also true for a slot without a release
-        if (is_check_due or self._is_recorded) and budget.needs_reservation:
+        is_check_due = slot.sequence % self._reserve_check_interval == self._reserve_check_phase
+        if (is_check_due or not slot.sequence or self._is_recorded) and budget.needs_reservation:
             self._actions.append(transitions.ReserveBudget())
         if self.training_times_s and self.training_times_s[0] <= now_s:
             del self.training_times_s[0]
