@@ -207,6 +207,12 @@ def test_slots_follow_a_change_of_the_frame_rate(fps, new_fps):
     assert np.diff([record.read_at_s for record in run.records[-100:]]).mean() == pytest.approx(1 / new_fps, rel=0.01)
 
 
+@pytest.mark.parametrize("duration_s", [1, 3, 8])
+def test_variable_frame_rate_keeps_its_slots(duration_s):
+    run = LiveRun(np.cumsum(([1 / 15] * 15 * duration_s + [1 / 5] * 5 * duration_s) * (32 // duration_s)))
+    assert run.compute_timely_fraction(45 + 15 * (duration_s == 1)) > 0.98
+
+
 @pytest.mark.parametrize("backlog_s", [0.05, 1.9, 4])
 def test_arrival_and_work_times_move_no_slot_without_a_request(monkeypatch, backlog_s):
     """The longest backlog ends the connection. The others precede a change of the frame rate."""

@@ -31,6 +31,8 @@ _SHORT_FIT_S = 1.5  # shows a change of the rate
 _MIN_SHORT_FIT_COUNT = 7  # timestamps
 _MAX_FIT_COUNT = 300
 _MAX_FIT_DEVIATIONS = 4  # of the short fit's interval from the long fit's; above them, the rate has changed
+_RATE_HOLD_S = 10.0  # for which the slots keep their rate while a source omits frames, as a smart codec does
+_MAX_MULTIPLE_ERROR = 0.2
 _MIN_GAP_FACTOR = 1.7  # an interval of this many usual ones has lost a frame
 _JITTER_TOLERANCE_FACTOR = 2.5  # times the timestamps' deviation
 _ARRIVAL_WINDOW_S = 1.0
@@ -94,7 +96,20 @@ def _fit_timestamps(times_s: NDArray[np.float64]) -> _Fit:
     usual_s = intervals_s[intervals_s <= 3 * np.sort(intervals_s)[len(intervals_s) * 3 // 4]].mean()
     ratios = intervals_s / usual_s
     has_bursts = np.count_nonzero(ratios < 0.25) > len(ratios) / 4
-    indexes = np.append(0, np.cumsum(np.where((ratios > _MIN_GAP_FACTOR) & (not has_bursts), ratios.round(), 1)))
+    return _fit_line(times_s, np.where((ratios > _MIN_GAP_FACTOR) & (not has_bursts), ratios.round(), 1))
+
+
+def _fit_full_rate(times_s: NDArray[np.float64], min_interval_s: float) -> _Fit | None:
+    """Return the grid of a source that omits frames, if its intervals are multiples of at least `min_interval_s`."""
+    intervals_s = np.diff(times_s)
+    usual_s = intervals_s[intervals_s < _MIN_GAP_FACTOR * intervals_s.min()].mean()
+    ratios = intervals_s / usual_s
+    has_multiples = ratios.max() > _MIN_GAP_FACTOR and np.abs(ratios - ratios.round()).max() < _MAX_MULTIPLE_ERROR
+    return _fit_line(times_s, ratios.round()) if has_multiples and usual_s >= min_interval_s else None
+
+
+def _fit_line(times_s: NDArray[np.float64], step_counts: NDArray[np.float64]) -> _Fit:
+    indexes = np.append(0, np.cumsum(step_counts))
     centered_indexes = indexes - indexes.mean()
     centered_times_s = times_s - times_s.mean()
     index_spread = centered_indexes @ centered_indexes
@@ -170,6 +185,10 @@ class _SlotPlan:
         times_s = np.array(self._times_s)
         if len(times_s) < 3:
             return _Fit(times_s[-1], self._fit.interval_s)
+        recent_times_s = times_s[min(int(times_s.searchsorted(times_s[-1] - _RATE_HOLD_S)), len(times_s) - 3) :]
+        full_rate_fit = _fit_full_rate(recent_times_s, self.period_s / _RATE_TOLERANCE)
+        if full_rate_fit is not None:
+            return full_rate_fit
         short_count = max(_MIN_SHORT_FIT_COUNT, int(np.sum(times_s > times_s[-1] - _SHORT_FIT_S)))
         short_fit = _fit_timestamps(times_s[-short_count:])
         long_fit = _fit_timestamps(times_s)
