@@ -34,7 +34,7 @@ from dpsplit.device.video_pipeline import VideoJob, VideoPipeline
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime
 
-# The control does its pixel work, its results and its output in the event loop of its sockets, and has no limit on class names.
+# The control does its pixel work and its results in the event loop of its sockets, and has no limit on class names.
 SourceKind: TypeAlias = Literal["live", "file", "api", "control"]
 
 DEVICE_ID, _EDGE_NAME = "camera", "edge-0"
