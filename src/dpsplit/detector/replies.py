@@ -6,6 +6,7 @@ little-endian. A reply derives from releases alone.
 """
 
 import math
+import struct
 from typing import NamedTuple
 
 import numpy as np
@@ -31,16 +32,26 @@ class Reply(NamedTuple):
 
 
 def decode_reply(reply: bytes) -> Reply:
-    content = reply[1:MAX_REPLY_SIZE_BYTES]
-    records = np.frombuffer(content + bytes(-len(content) % RECORD_SIZE_BYTES), RECORD_DTYPE)
-    id_prefix, track_ids = 0, []
-    for word in records.view("<u8").tolist():
+    fields = np.frombuffer(_pad_records(reply), RECORD_DTYPE)["fields"]
+    track_ids = np.array(list_track_ids(reply), np.int64)
+    return Reply(decode_fields(fields[fields[:, 0] > 0]), track_ids, get_activity(reply))
+
+
+def list_track_ids(reply: bytes) -> list[int]:
+    """Return `decode_reply(reply).track_ids`, without decoding the boxes."""
+    id_prefix = 0
+    track_ids = []
+    for (word,) in struct.iter_unpack("<Q", _pad_records(reply)):
         if word & 255:
             track_ids.append((id_prefix * TRACK_ID_MODULUS + (word >> 48)) % 2**63)
         else:
             id_prefix = word >> 8
-    fields = records["fields"]
-    return Reply(decode_fields(fields[fields[:, 0] > 0]), np.array(track_ids, np.int64), get_activity(reply))
+    return track_ids
+
+
+def _pad_records(reply: bytes) -> bytes:
+    content = reply[1:MAX_REPLY_SIZE_BYTES]
+    return content + bytes(-len(content) % RECORD_SIZE_BYTES)
 
 
 def decode_fields(codes: NDArray[np.uint8]) -> Boxes:

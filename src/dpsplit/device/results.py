@@ -6,7 +6,7 @@ from typing import Literal, NamedTuple
 
 from dpsplit.detector.boxes import NO_TRACK
 from dpsplit.detector.frames import Boxes, Letterbox
-from dpsplit.detector.replies import TRACK_ID_MODULUS, decode_reply
+from dpsplit.detector.replies import TRACK_ID_MODULUS, list_track_ids
 from dpsplit.device.frames import DetectionResult, Reason
 
 
@@ -66,7 +66,7 @@ class ResultFormat:
 
         A row has the low bits of its identifier, and `reply` the whole one.
         """
-        track_ids = {each % TRACK_ID_MODULUS: each for each in decode_reply(reply).track_ids.tolist()} if reply else {}
+        track_ids = {each % TRACK_ID_MODULUS: each for each in list_track_ids(reply)} if reply else {}
         return tuple(
             Box(
                 class_names[int(class_index)],
