@@ -41,3 +41,9 @@ CPU time per session, over 1,500 first contacts with a real edge, in three alter
 | The device | 7.62, 5.12, 4.83 ms | 0.69, 0.61, 0.76 ms |
 
 On an idle core, the edge's cryptography alone is 0.27 ms: the request, and the grant's signature.
+
+## Overload
+
+With 8,000 devices starting against three accountants of a fifth of a core each, no call was answered for 90 s. The socket's buffer took longer to drain than a caller waits, and the deadline is inside the ciphertext, so the servers decrypted only expired requests. A request that the kernel stamped over 0.5 s ago is now dropped unread.
+
+`benchmarks/control_plane.py restart --core-fraction 0.06 --duration-s 70 --store sqlite` starves them further, on a busy machine. It also scales the buffer, so it shows only part of that fault. After 60 s, 16% of 5,000 devices had a grant at 2e39289c (one run), 29% before the drop (one run), and 40% and 32% with it. That is still only 70 to 90 answers a second, at about 2 ms each. The 512 calls that may run at once are the next queue to bound.
