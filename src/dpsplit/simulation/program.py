@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 from dpsplit.common.events import Event, Ready
 from dpsplit.common.parallel import map_in_processes
-from dpsplit.common.tasks import run_concurrently
+from dpsplit.common.tasks import run_concurrently, wait_with_timeout
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.configuration.endpoints import StoreEndpoint
 from dpsplit.detector.camera_detector import CameraDetector
@@ -62,6 +62,10 @@ _DEVICES_PER_CLIP, _MAX_CLIP_COUNT = 16, 64
 _PRECOMPUTED_RESOLUTION_S = 0.004  # of the timers, and so the interval of the batches
 # At a low frame rate, wake-ups cost more than frames, so all processes share a coarse grid if no link has a delay.
 _SPARSE_RESOLUTION_S, _MAX_SPARSE_FRAME_RATE = 0.02, 500
+# With more devices between their start and their first session, a process that is short of CPU reads all their
+# replies too late, and none gets online. A device that takes longer than the timeout no longer holds back another.
+_MAX_STARTING_COUNT = 32
+_START_PERMIT_TIMEOUT_S = 10
 _APPROVER_NICENESS = 12  # in a deployment it has a machine of its own, and delays no frame
 # The events that the runner follows, with the values that it needs of each.
 _FORWARDED_EVENTS = {
@@ -310,14 +314,25 @@ class SimulationProgram:
     ) -> None:
         """All devices of a host start together, once each has done the work that needs no server."""
         header = self._table.header
+        start_permits = asyncio.Semaphore(_MAX_STARTING_COUNT)
+        offline_count = len(devices)
         for device in devices:
             device.driver.machine.suspend_video_timeout()  # The round of time 0 would omit devices without video.
             if self._scenario.fleet.has_steady_grants:
                 device.driver.machine.budget.initial_age_s = STEADY_AGE_S
 
-        async def report_online_state() -> None:
-            for device in devices:
-                await device.driver.wait_until_online()
+        async def run_device(device: _RunningDevice) -> None:
+            await start_permits.acquire()
+            await run_concurrently(device.run(), report_online_state(device))
+
+        async def report_online_state(device: _RunningDevice) -> None:
+            nonlocal offline_count
+            await wait_with_timeout(device.driver.wait_until_online(), _START_PERMIT_TIMEOUT_S)
+            start_permits.release()
+            await device.driver.wait_until_online()
+            offline_count -= 1
+            if offline_count:
+                return
             notify(Ready.name)
 
         async def capture_frames() -> None:
@@ -330,7 +345,7 @@ class SimulationProgram:
             notify(DEVICES_PREPARED)
             while not header.may_devices_start:  # noqa: ASYNC110
                 await asyncio.sleep(START_POLL_INTERVAL_S)
-            await run_concurrently(*(device.run() for device in devices), report_online_state(), capture_frames())
+            await run_concurrently(*map(run_device, devices), capture_frames())
         for device in devices:
             device.recorder.close()
         await asyncio.gather(*(device.runtime.client.close() for device in devices))
