@@ -18,7 +18,7 @@ def request_real_time_priority(priority: int) -> bool:
         return False
     try:
         os.sched_setscheduler(0, os.SCHED_FIFO | os.SCHED_RESET_ON_FORK, os.sched_param(priority))
-    except PermissionError:
+    except OSError:  # a sandbox may also answer that it has no such policy
         return False
     return True
 
