@@ -89,6 +89,12 @@ The goal was 4 ms per frame beside decoding and the network, and **it is missed*
 
 Planned slots now travel in batches, a slot's start travels with its outcome, and an exact fit is not repeated. None of those gains was above the noise of that machine. What would help is fewer Python objects per frame, as in one compiled step from the reply to the line of JSON.
 
+## Counts
+
+The tutorial's deployment ran for 80 s behind 90 ms on a busy machine, once per version, with two lines across the same footage. The slots counted 17, 24, 23 and 25 crossings without a flag, and 99.2% of their results were on time. The ticks counted 18, 23, 26 and 24, with `weak_tracks` for 24 s, and none was on time. The footage has no labels for those lines, and the detector's kernels differ too.
+
+One of the slots' 1,125 results was read 155 ms after its first byte although it said `offloaded`. The label precedes the write by design, and the benchmark's reader shared busy cores, so the cause is unknown.
+
 ## Timing audit
 
 One run of 80 s on the idle machine, with both processes of a device on one core. None of 11 cases leaked at a limit of 0.2 bit/s: live, file and API with and without real-time priority, and eight cameras with and without it. The control with output leaked 5.9 bit/s.

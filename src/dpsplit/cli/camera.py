@@ -200,7 +200,7 @@ def _run_job(
             configure_logging(runtime.name)
             logging.getLogger().setLevel(logging.INFO if job.is_service else logging.WARNING)
             pipeline = VideoPipeline(runtime, job, on_result, warp_secret=warp_secret)
-            gc.freeze()  # a full collection of the imported modules' objects would miss a tick
+            gc.freeze()  # a full collection of the imported modules' objects would miss a slot
             await pipeline.run()
         return True
 

@@ -1,6 +1,6 @@
 """A video of the frames with the device's and the feed's boxes.
 
-Drawing and encoding take a time that depends on the content, so they run in a process of their own, which no tick
+Drawing and encoding take a time that depends on the content, so they run in a process of their own, which no slot
 waits for.
 """
 

@@ -38,7 +38,7 @@ class Budget:
         self.renewal_advance = 0.0  # the share of the interval by which it renews early, unlike other devices
         self.initial_age_s = 0.0  # a simulation starts its devices with the grants of older runs
         self.get_suspended_s: Callable[[], float] = lambda: 0.0
-        self.get_unsent_cost: Callable[[], int] = lambda: 0  # of the releases that are charged, and wait for their tick
+        self.get_unsent_cost: Callable[[], int] = lambda: 0  # of the releases that are charged, and wait for their slot
         self.next_frame_index = 0
         self.first_frame_index = 0
         self.incarnation = 0

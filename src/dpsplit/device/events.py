@@ -30,7 +30,7 @@ class ReleaseCreated(Event, frozen=True):
     sequence: int
     release: Release
     cumulative_spend: int
-    clean_cells: CleanCells | None  # None if the frame missed its tick
+    clean_cells: CleanCells | None  # None if the frame missed its slot
     layout: ReleaseLayout
     version: int
     digest: bytes

@@ -39,7 +39,7 @@ class Release:
 def create_release(clean_cells: CleanCells | None, *, cost: int, layout: ReleaseLayout) -> Release:
     """Hide `clean_cells` among fresh decoys, at the level of `cost`, which the caller has charged.
 
-    None stands for a missed tick, whose payload holds decoys and its reserved cell. It takes the same operations.
+    None stands for a missed slot, whose payload holds decoys and its reserved cell. It takes the same operations.
     """
     level = layout.get_level(cost)
     cell_indexes = sample_cells(layout.missed_cells if clean_cells is None else clean_cells, level)

@@ -43,7 +43,7 @@ class ReleaseSampled(Event, frozen=True):
     cost: int
     payload: bytes
     log_aspects: tuple[float, ...]  # the argument of `get_layout`
-    clean_cells: NDArray[np.int32] | None  # None if the frame missed its tick
+    clean_cells: NDArray[np.int32] | None  # None if the frame missed its slot
     pixels: Pixels | None
     candidates: Boxes | None  # the network's output; a precomputed device records none
 
