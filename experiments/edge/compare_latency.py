@@ -1,18 +1,22 @@
 """Runs this checkout's `benchmarks/edge_latency.py` on the edge of the checkout in the working directory.
 
 Usage: `python compare_latency.py WORKLOAD_DIRECTORY [OPTION]...`, with the Python of that checkout. First run this
-checkout with the option `--record`, which stores the releases that all checkouts get.
+checkout with the option `--record`, which stores the releases that all checkouts get. `--capacity` runs a short
+form of that checkout's `edge_capacity.py` on busy streets, and then 1.6 times the result with devices that back off.
 Protocol version 2 has no address token, and its benchmarks have no `open_session`.
 """
 
+import asyncio
+import os
 import pickle
 import sys
+import tempfile
 import types
 from pathlib import Path
 
 sys.path.insert(0, str(Path("benchmarks").resolve()))
 
-from edge_load import dpsplit_edge, workload
+from edge_load import dpsplit_edge, search, workload
 
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.protocol import datagrams
@@ -44,6 +48,17 @@ def load_module(name):
     return module
 
 
+async def measure_capacity():
+    core, *generator_cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, generator_cores)
+    tester = search.Tester(load_workload("busy"), generator_cores, 3)
+    with tempfile.TemporaryDirectory() as directory:
+        async with dpsplit_edge.serve_edges(Path(directory) / "deployment", [[core]]) as connect:
+            capacity = await tester.search_capacity("edge", connect, low=8000, high=56_000, step_count=5)
+            trial = await tester.measure_rate("overload", connect, 1.6 * capacity, has_backoff=True)
+    print(capacity, *vars(trial).values())
+
+
 if __name__ == "__main__":
     WORKLOAD_DIRECTORY = Path(sys.argv.pop(1))
     workload.build_workload = load_workload
@@ -52,6 +67,8 @@ if __name__ == "__main__":
         for traffic in workload.TRAFFIC_NAMES:
             load_workload(traffic)
         sys.exit()
+    if sys.argv[1:] == ["--capacity"]:
+        sys.exit(asyncio.run(measure_capacity()))
     if datagrams.PROTOCOL_VERSION == 2:
         Network.open_channel = lambda _, __, ticket, *___: types.SimpleNamespace(send_message=ticket)
         dpsplit_edge.EdgeConnector.open_session = lambda connector, index: connector(index, None)

@@ -38,10 +38,11 @@ def test_worker_takes_more_load_when_all_edges_are_busy(estimator):
         (np.linspace(0.002, 0.06, 60), True),
         (np.full(60, 0.06), True),
         (np.linspace(0.09, 0.002, 150), False),
+        (np.interp(np.arange(90), [0, 10, 90], [0.01, 0.05, 0.02]), False),
         (np.tile(np.linspace(0.06, 0, 33), 10), False),
         (np.full(500, 0.005), False),
     ],
-    ids=["rising", "constant", "after_a_stall", "bursts", "short"],
+    ids=["rising", "constant", "after_a_stall", "after_a_peak", "bursts", "short"],
 )
 def test_only_a_standing_backlog_is_an_overload(estimator, waits_s, is_overloaded):
     for index, wait_s in enumerate(waits_s):

@@ -4,6 +4,7 @@ import select
 
 import pytest
 
+from dpsplit.edge.load import OVERLOAD_WAIT_S
 from dpsplit.protocol.datagrams import FEED_DEADLINE_S, Status
 from tests.edge.test_detection import clock, compute_expected_replies, worker  # noqa: F401
 
@@ -100,7 +101,7 @@ def test_overload_is_refused_early_and_spares_the_own_district(edge):
             client.send_release(sequence, remaining_ms=80, timestamp_ms=2 * sequence)
         edge.serve_chunk()
     headers = [header for _, header, _ in edge.replies]
-    assert max(header.edge_latency_ms for header in headers) <= 10
+    assert max(header.edge_latency_ms for header in headers) <= 1000 * OVERLOAD_WAIT_S + 2
     assert {header.status for header in headers} == {Status.OK, Status.OVERLOADED}
     assert sum(header.status == Status.OK for header in headers) == 2 * 51
     assert [header.status for header in edge.list_headers(3)] == [Status.OK] * 51

@@ -27,8 +27,9 @@ from dpsplit.tracking.compilation import Array, Record
 
 # A chunk's replies leave together, and the socket is read between chunks. The fixed cost is about 3% of this.
 _CHUNK_DURATION_S = 0.002
-# Refusals after the deadline per pass, in chunk sizes. Sending a whole burst's at once would delay timely releases.
-_MAX_LATE_REFUSAL_FACTOR = 2
+# Refusals after the deadline per pass, in chunk sizes, since sending a whole burst's would delay timely releases.
+_LATE_REFUSAL_FACTOR = 2
+_BUSY_LATE_REFUSAL_FACTOR = 0.25  # if those have filled the chunk
 
 
 class Limits(NamedTuple):
@@ -130,7 +131,8 @@ def _take_timely_releases(arrays: SchedulerArrays, limits: Limits, max_chunk_siz
                 timely_count -= 1
             else:
                 entry.timely_pass = counts.pass_number
-                longest_wait_s = max(longest_wait_s, now_s - entry.arrival_s)
+                if not is_behind_late:  # its wait is no sign of an overload
+                    longest_wait_s = max(longest_wait_s, now_s - entry.arrival_s)
     return longest_wait_s
 
 
@@ -138,6 +140,7 @@ def _take_timely_releases(arrays: SchedulerArrays, limits: Limits, max_chunk_siz
 def _take_late_releases(arrays: SchedulerArrays, limits: Limits, max_chunk_size: int, now_s: float) -> None:
     queue = arrays.queue
     counts = queue.counts[0]
+    factor = _LATE_REFUSAL_FACTOR if counts.chunk_size < max_chunk_size else _BUSY_LATE_REFUSAL_FACTOR
     waiting_count = refused_count = 0
     for slot in queue.slots[: counts.entry_count]:
         entry = queue.entries[slot]
@@ -147,7 +150,7 @@ def _take_late_releases(arrays: SchedulerArrays, limits: Limits, max_chunk_size:
         has_room = counts.chunk_size < max_chunk_size and not limits.has_unread_requests
         if is_refusable and not has_room and now_s < entry.deadline_s:
             set_status(entry, Status.OVERLOADED.value)
-        elif refused_count < _MAX_LATE_REFUSAL_FACTOR * max_chunk_size:
+        elif refused_count < factor * max_chunk_size:
             if now_s - entry.arrival_s > FEED_DEADLINE_S or (is_refusable and not has_room):
                 set_status(entry, Status.DEADLINE.value)
             elif has_room:
