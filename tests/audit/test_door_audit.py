@@ -1,11 +1,17 @@
+import dataclasses
+
 import numpy as np
 import pytest
 
-from dpsplit.audit.copies import AuditTarget
+from dpsplit.audit.copies import AuditTarget, detect_entries
 from dpsplit.audit.door_audit import DetectedClip, attack_clips
+from dpsplit.audit.door_footage import collect_doors
+from dpsplit.audit.evidence import build_observation, compute_sent_probabilities
+from dpsplit.audit.galleries import render_faces
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.privacy.profiles import get_profile
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 BODY = np.array([90.0, 50, 170, 170])
 HEAD = np.array([110.0, 50, 150, 90])
@@ -35,3 +41,19 @@ def test_head_that_is_detected_within_its_body_is_not_identified():
     assert row["chance_rate"] == pytest.approx(1 / 6)
     assert row["rate"] < 0.35
     assert row["control_rate"] > 0.5
+
+
+@pytest.mark.xfail(reason="bug 1071: the head decides whether a near, still person is released", raises=OpenBugError)
+def test_release_of_a_person_in_the_background_does_not_depend_on_the_head():
+    target = AuditTarget(load_graphs(), load_packaged_model(), get_profile("balanced"), {"face": render_faces(8)}, 0)
+    spreads = []
+    for clip in collect_doors([], seed=0, clip_count=3, duration_s=1 / 15)[0].clips:
+        regions = np.tile(clip.regions[-1], (len(clip.frames), 1))
+        regions[-1] += (6, 0, 6, 0)  # only the head moves
+        still_clip = dataclasses.replace(clip, frames=clip.frames[-1:] * len(clip.frames), regions=regions)
+        emissions = [
+            build_observation(rows).emissions for (rows,) in detect_entries(target, still_clip, "camera", range(8))
+        ]
+        spreads.append(np.ptp([compute_sent_probabilities(each, 4).sum() for each in emissions]))
+    with expect_open_bug():
+        assert max(spreads) < 0.3
