@@ -103,6 +103,15 @@ def test_person_inside_a_near_box_is_emitted(box):
     assert set(count_cells([(*NEAR_PERSON, 0.9, 2), (*box, 0.9, 0)])) == {2}
 
 
+@pytest.mark.parametrize(
+    ("large_box", "car"),
+    [(NEAR_PERSON, (120, 55, 140, 70)), (NEAR_PERSON, (80, 55, 120, 85)), ((40, 50, 220, 150), (110, 55, 150, 85))],
+    ids=["small", "off centre", "wide box"],
+)
+def test_car_that_is_no_head_is_emitted(large_box, car):
+    assert set(count_cells([(*large_box, 0.9, 0), (*car, 0.9, 2)])) == {2}
+
+
 def test_near_box_hides_its_score_and_a_minority_class():
     assert set(count_cells([(*NEAR_PERSON, 0.56, 0)])) == {1}
     assert count_cells([(*PERSON, 0.56, 0)]).mean() == pytest.approx(0.88, abs=0.04)

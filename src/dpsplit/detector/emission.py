@@ -40,6 +40,9 @@ _NEAR_CLASS_EXPONENT = 3  # a near candidate's weight is multiplied by this powe
 # A candidate is suppressed as a part of a body by the product of these ramps, and of a head's or a torso's.
 _BODY_EXTENT_RANGE = (35.0, 55.0)
 _BODY_SCORE_RANGE = (0.22, 0.32)
+_WIDE_BODY_RANGE = (1.1, 1.5)  # width / height, at which it falls: a wide box is a vehicle or a shadow
+_PART_OFFSET_RANGE = (0.2, 0.32)  # from the body's middle, relative to its width, at which it falls
+_PART_EXTENT_RANGE = (21.0, 27.0)
 _PART_INSIDE_RANGE = (0.5, 0.75)  # the share of its area that lies in the body's box
 _PART_ASPECT_RANGE = (0.35, 0.45)  # width / height; a person further back is narrower
 _HEAD_CLEARANCE_RANGE = (0.1, 0.25)  # from its bottom to the body's, relative to the body's height
@@ -116,7 +119,8 @@ def _measure_part(fields: Array, index: int, body: int) -> float:
     torso_share = ramp_value((fields[1, index] - fields[1, body]) / body_height, _TORSO_CLEARANCE_RANGE)
     torso_share *= ramp_value((fields[2, index] - fields[0, index]) / body_width, _TORSO_WIDTH_RANGE)
     torso_share *= ramp_value(fields[4, body] / fields[4, index], _TORSO_SCORE_RANGE)
-    return max(head_share, torso_share)
+    offset = abs(fields[0, index] + fields[2, index] - fields[0, body] - fields[2, body]) / (2 * body_width)
+    return max(head_share, torso_share) * (1 - ramp_value(offset, _PART_OFFSET_RANGE))
 
 
 @compile_inline
@@ -135,6 +139,7 @@ def _compare_candidates(fields: Array) -> tuple[Array, Array, Array]:
         extents[index] = math.sqrt(max(width, 1) * heights[index])
         body_shares[index] = ramp_value(extents[index], _BODY_EXTENT_RANGE)
         body_shares[index] *= ramp_value(fields[4, index], _BODY_SCORE_RANGE)
+        body_shares[index] *= 1 - ramp_value(width / heights[index], _WIDE_BODY_RANGE)
     rivalries = np.empty((count, count), float32)
     overlaps = np.empty(count, float32)
     margins = np.empty(count)
@@ -152,6 +157,7 @@ def _compare_candidates(fields: Array) -> tuple[Array, Array, Array]:
                 inside_share = ramp_value(overlaps[body] * extents[body] / extents[index], _PART_INSIDE_RANGE)
                 part_share = max(part_share, body_shares[body] * inside_share * _measure_part(fields, index, body))
         part_share *= ramp_value(max(x1 - x0, 1) / heights[index], _PART_ASPECT_RANGE)
+        part_share *= ramp_value(extents[index], _PART_EXTENT_RANGE)
         margins[index] = (fields[4, index] - MIN_CANDIDATE_SCORE) * (1 - part_share)
     return rivalries, extents, margins
 
