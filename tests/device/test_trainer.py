@@ -162,7 +162,7 @@ async def test_failover_and_restart_resend_identical_bytes_for_one_charge(harnes
     async with harness.run_trainer() as trainer:
         await wait_until(lambda: len(harness.sent_uploads) == 1)
         harness.edge_index = 1
-        harness.edges["edge-0"]._district_sum._uploads.clear()
+        harness.edges["edge-0"]._district_sum.uploader_keys.clear()
         trainer.observe_invitation(0)
         trainer.observe_edge_change()
         await wait_until(lambda: len(harness.sent_uploads) == 2)

@@ -15,8 +15,9 @@ from dpsplit.common.errors import (
     UnavailableError,
 )
 from dpsplit.edge.federation import EdgeFederation
-from dpsplit.protocol.identity import Role
+from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.round_messages import (
+    CONFIRM_UPLOAD,
     GET_ROUND,
     MAX_VALUE_COUNT,
     SEND_UPLOAD,
@@ -110,6 +111,15 @@ async def test_only_invited_devices_get_parameters_or_storage(edge):
             await edge.call_method(method, request, "b")
     with pytest.raises(PermissionDeniedError, match="may not call"):
         await edge.call_method(SUM_UPLOADS, SumUploadsRequest(1, []), "a")
+
+
+async def test_only_the_key_that_sent_an_upload_gets_it_confirmed(edge):
+    await edge.send_upload(edge.factory.build_upload(await edge.announce_round(), "a"))
+    await edge.announce_round()
+    await edge.call_method(CONFIRM_UPLOAD, 1, "a")
+    for device_id in "ab":
+        with pytest.raises(UnavailableError, match="no upload from this key"):
+            await edge.federation.handlers[CONFIRM_UPLOAD](Identity(Role.DEVICE, device_id, bytes(32)), 1)
 
 
 async def test_memory_is_bounded_and_freed_when_the_round_ends(edge):

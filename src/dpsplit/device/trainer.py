@@ -263,12 +263,13 @@ class Trainer:
                     await self._runtime.client.call_method(edge, SEND_UPLOAD, upload, timeout_s=_EDGE_TIMEOUT_S)
                     self._runtime.emit_event(UploadSent(upload.round_number, edge.name))
                     _logger.info("sent the upload of round %d to %s", upload.round_number, edge.name)
-                    await self._wait_for_loss(edge, upload.round_number)
+                    with contextlib.suppress(UnavailableError):
+                        await self._watch_upload(edge, upload.round_number)
                     continue
             await asyncio.sleep(next(delays_s))
 
-    async def _wait_for_loss(self, holder: Endpoint, round_number: int) -> None:
-        """Return, or raise UnavailableError, once `holder` no longer confirms the upload.
+    async def _watch_upload(self, holder: Endpoint, round_number: int) -> None:
+        """Raise UnavailableError once `holder` no longer confirms the upload.
 
         A session with that edge would end if it failed, so the device asks only after it has left the session.
         """
@@ -278,5 +279,4 @@ class Trainer:
             await asyncio.sleep(random.uniform(0, self._spread_s))
             if self._get_edge() == holder:
                 self._has_edge_changed.clear()
-            if not await self._runtime.client.call_method(holder, CONFIRM_UPLOAD, round_number, timeout_s=timeout_s):
-                return
+            await self._runtime.client.call_method(holder, CONFIRM_UPLOAD, round_number, timeout_s=timeout_s)

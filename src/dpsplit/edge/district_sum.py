@@ -25,6 +25,7 @@ class DistrictSum:
         self.epoch = os.urandom(16)
         self.invited_ids: set[str] = set()
         self.rejected_ids: set[str] = set()
+        self.uploader_keys: dict[str, bytes] = {}  # by device: the digest of the key that sent its upload
         self._closes_at_s = 0.0
         self._uploads: dict[str, Upload] = {}
         self._stored_uploads: list[StoredUpload] = []
@@ -73,9 +74,6 @@ class DistrictSum:
                 raise
             self._uploads[caller_id] = upload
             self._stored_uploads.append(StoredUpload(header, verifier_share))
-
-    def has_upload(self, device_id: str) -> bool:
-        return device_id in self._uploads
 
     def list_uploads(self, first_index: int) -> list[StoredUpload]:
         """Return one page, in order of arrival."""

@@ -92,13 +92,19 @@ class EdgeFederation:
         return district_sum.build_announcement()
 
     async def _receive_upload(self, caller: Identity, upload: Upload) -> Empty:
-        await self._get_district_sum(upload.round_number).add_upload(caller.name, upload)
+        district_sum = self._get_district_sum(upload.round_number)
+        await district_sum.add_upload(caller.name, upload)
+        district_sum.uploader_keys[caller.name] = caller.key_digest
         return Empty()
 
-    async def _confirm_upload(self, caller: Identity, round_number: int) -> bool:
+    async def _confirm_upload(self, caller: Identity, round_number: int) -> Empty:
+        """A datagram call proves only the caller's key, so every other key gets the same answer, whatever its name."""
+        if self._get_district_sum(round_number).uploader_keys.get(caller.name) != caller.key_digest:
+            raise UnavailableError(f"this edge holds no upload from this key in round {round_number}")
         max_age_s = min(_MAX_SYNC_AGE_S, _MAX_SYNC_AGE_FRACTION * self._runtime.configuration.rounds.interval_s)
-        is_held = self._get_district_sum(round_number).has_upload(caller.name)
-        return is_held and time.monotonic() < self._synced_at_s + max_age_s
+        if time.monotonic() >= self._synced_at_s + max_age_s:
+            raise UnavailableError(f"no coordinator has called this edge for {max_age_s:g} s")
+        return Empty()
 
     async def _sum_uploads(self, caller: Identity, request: SumUploadsRequest) -> bytes:
         return encode_elements(await self._get_district_sum(request.round_number).sum_uploads(request.device_ids))

@@ -216,8 +216,8 @@ class CommitModelRequest(Struct, frozen=True):
 # Served by the edges.
 GET_ROUND = Method("get_round", int, RoundAnnouncement, [Role.DEVICE])  # by round number
 SEND_UPLOAD = Method("send_upload", Upload, Empty, [Role.DEVICE], max_request_bytes=_MAX_VALUES_BYTES)
-# By round number: whether the edge holds the caller's upload, and a coordinator can collect it there.
-CONFIRM_UPLOAD = Method("confirm_upload", int, bool, [Role.DEVICE], uses_datagrams=True)
+# By round number. It succeeds only if the edge holds the caller's upload, and a coordinator can collect it there.
+CONFIRM_UPLOAD = Method("confirm_upload", int, Empty, [Role.DEVICE], uses_datagrams=True)
 SYNC_EDGE = Method(
     "sync_edge",
     SyncEdgeRequest,
