@@ -23,7 +23,7 @@ from dpsplit.protocol.identity import Identity, Role
 from dpsplit.transport.credentials import Credentials
 from dpsplit.transport.udp_sockets import enlarge_buffers
 
-# The caller has proved that it holds its key. Only the handler can know whether that key is the named device's.
+# The caller has proved that it holds its key. Every handler must check that this key is the named device's.
 CallHandler = Callable[[Identity, str, bytes], Awaitable[bytes]]
 
 MAX_RUNNING_COUNT = 1024
