@@ -162,7 +162,7 @@ def load_modules(model_path, checkpoint_path):
     modules = nn.ModuleDict({"large": large, "small": small, "hints": hints})
     modules.register_buffer("fraction", torch.tensor(0.0))
     if checkpoint_path.exists():
-        modules.load_state_dict(safetensors.torch.load_file(checkpoint_path))
+        modules.load_state_dict(modules.state_dict() | safetensors.torch.load_file(checkpoint_path))
     return modules.to(memory_format=torch.channels_last)
 
 
