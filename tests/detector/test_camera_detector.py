@@ -108,6 +108,12 @@ def observe_at_stride(detector, stride, frames=FRAMES):
     ]
 
 
+def test_board_is_slow_while_it_runs_the_small_network():
+    detector = CameraDetector(load_graphs(), load_packaged_model(), CameraView(fps=15, warp_secret=None))
+    detector.network.preferred_name = "small"
+    assert detector.observe_frame(FRAMES[0], timestamp_s=0).is_slow
+
+
 @pytest.mark.parametrize(("stride", "is_slow"), [(1, False), (2, True), (8, True)])
 def test_board_is_slow_while_it_skips_frames(stride, is_slow):
     detector = build_detector()

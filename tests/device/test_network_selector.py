@@ -18,7 +18,7 @@ def list_choices(selector, get_large_time_s, duration_s):
 
 @pytest.mark.parametrize(
     ("large_time_s", "fps", "expected"),
-    [(0.005, 15, "large"), (0.05, 15, "small"), (0.05, 1, "small"), (0.012, 60, "small")],
+    [(0.035, 15, "large"), (0.05, 15, "small"), (0.05, 1, "small"), (0.012, 60, "small")],
 )
 def test_steady_board_keeps_the_choice_of_the_fixed_input(large_time_s, fps, expected):
     selector = NetworkSelector(large_time_s=large_time_s, fps=fps)
@@ -26,7 +26,7 @@ def test_steady_board_keeps_the_choice_of_the_fixed_input(large_time_s, fps, exp
 
 
 def test_cameras_of_one_core_share_the_limit():
-    names = [NetworkSelector(large_time_s=0.008, fps=FPS, cameras_per_core=count).name for count in (2, 3)]
+    names = [NetworkSelector(large_time_s=0.01, fps=FPS, cameras_per_core=count).name for count in (2, 3)]
     assert names == ["large", "small"]
 
 
@@ -37,9 +37,17 @@ def test_load_at_the_start_does_not_keep_the_small_network():
 
 def test_network_follows_a_lasting_load_and_ignores_a_short_one():
     selector = NetworkSelector(large_time_s=0.005, fps=FPS)
-    names = list_choices(selector, lambda time_s: 0.04 if 5 < time_s < 5.5 or 20 < time_s < 60 else 0.005, 70)
+    names = list_choices(selector, lambda time_s: 0.07 if 5 < time_s < 5.5 or 20 < time_s < 60 else 0.005, 70)
     assert set(names[: 20 * FPS]) == set(names[63 * FPS :]) == {"large"}
     assert set(names[23 * FPS : 60 * FPS]) == {"small"}
+
+
+def test_only_a_repeated_overload_selects_the_small_network():
+    selector, names = NetworkSelector(large_time_s=0.005, fps=FPS), []
+    for timestamp_s in (0, 60, 62):
+        selector.record_overload(timestamp_s)
+        names.append(selector.name)
+    assert names == ["large", "large", "small"]
 
 
 def test_returns_to_an_overload_become_rare():
@@ -47,6 +55,7 @@ def test_returns_to_an_overload_become_rare():
     for index in range(500 * FPS):
         if selector.name == "large":
             return_times_s.append(index / FPS)
+            selector.record_overload(index / FPS)
             selector.record_overload(index / FPS)
         selector.record_detection(index / FPS, 0.002)
     intervals_s = [later - earlier for earlier, later in itertools.pairwise(return_times_s)]

@@ -86,7 +86,7 @@ class CameraDetector:
             monitor.covered_probability,
             monitor.moved_probability,
             self._latest_stillness,
-            is_slow=self._skipped_share > _SLOW_SKIPPED_SHARE,
+            is_slow=self._skipped_share > _SLOW_SKIPPED_SHARE or self.network.name == "small",
             drift=self._drift.draw_drift(timestamp_s),
         )
 

@@ -77,7 +77,7 @@ class Observation:
     covered_probability: float = 0.0
     moved_probability: float = 0.0
     stillness: NDArray[np.float32] | float = 0.0  # by candidate, from 0 for a moving object to 1 for a standing one
-    is_slow: bool = False  # the network has recently skipped many frames
+    is_slow: bool = False  # the small network runs, or the network has recently skipped many frames
     drift: Drift = field(default_factory=NO_DRIFT.copy, repr=False)  # from the camera's `DriftProcess`
 
     @functools.cached_property

@@ -38,7 +38,10 @@ ALERT_DESCRIPTIONS: dict[AlertKind, str] = {
     "low_level": "The camera's budget allows too low an epsilon for what it sees. Its counts are flagged.",
     "low_frame_rate": "Too few releases per second arrive for tracking. The camera's counts are flagged.",
     "weak_tracks": "Objects are too faint, too many and fast, or hide each other. The counts are too low, and flagged.",
-    "slow_board": "The camera's board is too slow or too busy to detect in every frame. Its counts are flagged.",
+    "slow_board": (
+        "The camera's board is too slow or too busy: it runs the small network, which misses most cyclists, "
+        "or does not detect in every frame. Its counts are flagged."
+    ),
     "silent": "No release of the camera reaches the feed.",
     "exhausted": "The privacy budget is spent. The camera detects on its own, and has no feed.",
     "closed": "The camera has no budget in epsilon yet, and so no feed. Run `dpsplit budget open`.",
