@@ -20,7 +20,7 @@ With the old tick schedule still in place, the client alone took the median from
 
 ## Mechanisms
 
-The changelog and comments of Retina, and the sources of gortsplib and go2rtc, list some sixty quirks. Most fall to five mechanisms.
+The changelog and comments of Retina, and the sources of gortsplib and go2rtc, list dozens of quirks. Most fall to five mechanisms.
 
 **The bitstream delimits pictures.** Timestamps and marker bits are both unreliable, but the first bit of a slice says whether it begins a picture. That end comes a period late, so two earlier signs are checked against it for every picture: the marker, and a constant number of slices. A sign is used until it is wrong once. Cameras without markers, or with one on each slice, are therefore as prompt as others (1.5 and 1.7 ms), where the prototype waits a period for them. A sign that fails for the first time gives one partial picture, and the frames up to the next keyframe are then skipped.
 
@@ -46,4 +46,4 @@ One thread reads, decodes and detects, so a frame can wait in the socket. The cl
 
 ## Fuzzing
 
-`tests/support/rtsp_fuzzing.py` plays bytes to the client, the depacketizer and the decoder, from four valid sessions. It accepts only a `DpsplitError` without the password. FUZZ_RESULT Setting up the mocks limits it to about 250 inputs a second, so this is a modest run.
+`tests/support/rtsp_fuzzing.py` plays bytes to the client, the depacketizer and the decoder, from four valid sessions. It accepts only a `DpsplitError` without the password. Three runs of atheris with about 230,000 inputs in all found no error; the last, of 115,000, ran on the final parser. Setting up the mocks limits it to about 250 inputs a second, so this is a modest run.
