@@ -51,9 +51,10 @@ def main() -> None:
     parser.add_argument("--secret-count", type=int, default=4)
     parser.add_argument("--run-count", type=int, default=3, help="releases of each camera, stride and secret")
     parser.add_argument("--model", type=Path, help="default: the packaged model")
+    parser.add_argument("--network", choices=("small", "large"), default="large")
     parser.add_argument("--json", action="store_true")
     arguments = parser.parse_args()
-    model = load_initial_model(arguments.model)
+    model = load_initial_model(arguments.model).select_network(arguments.network)
     compile_head(model.spec)
     report: dict[str, dict[int, dict]] = {}
     for name in arguments.camera or DEFAULT_CAMERA_NAMES:
