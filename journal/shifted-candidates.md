@@ -52,6 +52,10 @@ A skipped frame is sampled at 256 x 192 anyway, so it also becomes the network's
 
 The aim was 15% and 25%. The mean meets it. `bridge` alone does not, and misses 15% at the full rate too: it has more cars than a release carries.
 
+With those rules, the means at 1 / 2 / 4 / 8 are 8 / 10 / 10 / 12, and `bridge` has 19 / 21 / 22 / 24. With a preview of the small network, at 1 / 4 / 8, `motorway` has 4 / 5 / 6, `highway` 0 / 2 / 2 and `bridge` 41 / 42 / 42: that network loses distant cars at any rate.
+
+Through `dpsplit up` and `serve device`, with `highway` over RTSP, the large network and 0.12 of a busy core, one run counted 46 of 52 vehicles. `devices` showed the alert `slow_board`, and `counts` the flags `slow_board` and `low_frame_rate`.
+
 People, under three secrets: `night_street` 49 / 52 / 55, `square` 23 / 24 / 21, and `stroller` 18 / 22 / 25. The device's mAP50 on those three is 0.57 / 0.55 / 0.50.
 
 The limit is the full rate's error. What remains is an object that enters between two detections, and is released up to seven frames late.

@@ -1,0 +1,96 @@
+# The pixel path: YUV planes in compiled kernels
+
+## Problem
+
+Beside decoding and the network, a device spent 8.7 ms of CPU per frame. The aim was 4, and a device that keeps up on a tenth of an x86 core, which has 6.7 ms for everything. Over half was pixel work: a conversion to RGB, resizing, the warp, the motion input and the boxes, in about 300 NumPy calls.
+
+A frame comes every 67 ms, and by then other tenants have evicted the caches. So every figure here is cold: CPU time after a sleep of one period, on a busy shared AMD EPYC, for PETS as 640 x 360 H.264 with about 170 candidates. Such runs differ by up to 50%. The ARM64 instruction counts are exact.
+
+## The limit
+
+| Part | Count | Least time |
+| --- | --- | --- |
+| Gathering | 147,456 pixels, each with 6 loads, 3 stores and 8 other operations, at 6 operations per cycle and 3.6 GHz | 0.12 ms |
+| Conversion, gain and motion | Vectorized; measured alone and warm | 0.08 ms |
+| Memory | 1.7 MB: the source, the table, the network's two inputs, and three frames of 256 x 192. A cold copy moved 1.4 MB in 0.11 ms. | 0.14 ms |
+| Boxes | 170 x 170 pairs, a few passes | 0.05 ms |
+| Total | | 0.4 ms, or 0.2 with the small network |
+
+## Numba, ONNX Runtime or NumPy
+
+`experiments/pixel_path/compare_backends.py` does the same fused step, from planes to the network's blocks. Ranges of three runs, at a load above the core count:
+
+| Option | Cold, ms | Added memory | Start | Other |
+| --- | --- | --- | --- | --- |
+| NumPy | 2.7 to 4.3 | 4 MiB | None | Holds the GIL between calls |
+| ONNX Runtime | 2.3 to 3.7 | 17 to 20 MiB, with the `onnx` package that builds the graph | 1 s | It has no good form for suppression, matching or the emission |
+| **Numba** | 1.0 to 1.3 | 130 MiB, of which 81 are mapped files that processes share | 1.1 to 1.8 s | 205 MiB of disk on ARM64. The first start compiles for 10 to 20 s, and keeps 90 MiB more. |
+
+Only Numba also removes the calls on boxes, which were the larger half. Its memory is paid once per vehicle, since the link process does not import it: that is why the choice of objects moved from `privacy/` to `detector/emission.py`. Kernels have one signature and load at import, so forked devices share them and no frame waits for the compiler. `numba.pycc` would avoid LLVM, but is pending deprecation.
+
+## Each change by itself
+
+Microseconds per frame, from runs in which the unchanged network took 2.7 to 4.1 ms.
+
+| Stage | Before | After | Change |
+| --- | --- | --- | --- |
+| RGB conversion and resizing | 670 to 890 | 200 to 290 | Only views of the planes remain; resizing is part of the next row |
+| Warp, gain and masks | 800 to 870 | 820 to 1,190 | One kernel that also resizes and converts: two stages for the time of one |
+| Motion input | 550 to 700 | 240 to 470 | One kernel |
+| Those two kernels, and stacking as a third | 2,070 to 2,140 | 1,240 to 1,460 | Both kernels write the network's blocks, and the table has 2 bytes per pixel, not 5 |
+| Decoding candidates | 250 to 330 | 120 | A counting sort |
+| Stillness | 440 to 580 | 140 | Kernel |
+| Suppression | 410 to 520 | 50 | Kernel |
+| View state | 190 to 320 | 130 | Kernels; it runs on every fourth frame |
+| Emission | 700 to 1,500 | 340 | Kernels, although it gained the rules for near people |
+| **All, without timers** | **5,700 to 8,500** | **2,600; 1,500 with the small network** | |
+| **ARM64 instructions** | **19.3 million** | **8.3; 3.8 with the small network; 2.9 on a skipped frame** | |
+
+The reply's decoding also moved into its kernel, and the background's median got one. Neither was timed by itself.
+
+With eight cameras' threads on two cores, keeping the GIL in the short kernels cut context switches from 13 to 16 per frame to 8.6, and CPU time from 3.5, 3.3 and 2.5 ms to 2.0, 3.1 and 2.1.
+
+## What did not help
+
+Forms of the gather, in microseconds warm and cold:
+
+| Form | Warm | Cold | Verdict |
+| --- | --- | --- | --- |
+| A row and a column per pixel, and four look-ups | 247 | 545 | The first form |
+| Luma and chroma offsets packed in one word | 194 | 560 | Kept: two loads fewer, which an in-order core should notice |
+| A prebuilt table of 16-bit offsets | 213 | 395 | It depends on the strides, and overflows for a rotated or large source |
+| The same with 32 bits | 227 | 508 | Twice the memory for little |
+| Resizing into a ring of rows, then one gather of a word | 397 | 525 | More work |
+
+The first guess was that arithmetic mattered. It does not: the first fused kernel was no faster cold than NumPy's warp alone, and only touching less memory helped.
+
+## Same results
+
+- RGB input gives the old code's input and motion planes bit for bit at 320 x 240. At 768, 1,280 and 1,920 columns, the old code took runs of adjacent columns for speed, and the new one takes the column at each pixel's centre.
+- The warp's fields are unchanged. Its shifts are now limited to seven deviations.
+- YUV is within 1 level of FFmpeg's exact conversion. Its fast 4:2:0 conversion, which the old path used, is 0.4 to 1 level darker.
+- Stillness, suppression, decoding and replies agree with the old code on 3,040 outputs, and the emission's distribution on 1,072 real frames.
+- Under emulation, ARM64 gives the same input bytes as x86.
+- Replays of 15 real cameras under three or four secrets, old / new: the device's mAP50 is 0.687 / 0.687 and the tracks' 0.564 / 0.566 on the 12 with boxes, and the count error 14.6% / 13.8% on the 12 with lines. No camera's tracks fell by more than 0.01.
+
+A busy street took 1.5 to 1.8 ms longer than an empty picture, warm, and now takes 0.2. On a skipped frame that difference fell from 1.2 to 1.6 ms to 0.3 to 0.4. No branch or address of the sampling depends on a pixel.
+
+A chroma sample covers two rows and columns, so a masked pixel's colour reached its visible neighbour, also in the old path. A mask now grows by the input pixels that read such a sample.
+
+## The whole device
+
+`benchmarks/device_cost.py`, in milliseconds of CPU per frame beside decoding and the network. The benchmark times those two in a separate loop, so the difference is noisy.
+
+| Host | Before | Large network | Small network |
+| --- | --- | --- | --- |
+| Oversubscribed, alternating, two runs | 14.9, 14.1 | 9.1, 10.0 | 8.2, 8.3 |
+| With spare cores, three runs | Not run | 5.5, 4.7, 3.6 | 4.1, 3.7, 4.3 |
+| Of that, the pixel path | | 1.4 to 1.6 | About 1 |
+
+These figures include the new RTSP client and slots. The aim of 4 is narrowly missed. The pixel path is four to five times its limit.
+
+**A tenth of a core is not enough.** With a quota period of 10 ms, 0 to 5 of about 450 frames were offloaded, although the device needs only 6.5 of its 6.7 ms with the small network, and less when it skips. The pacer counts only the reader's thread, so it lets the device saturate. On a busy host with 0.17 of a core, the pacer never skipped and 56% of the frames were offloaded. With forced skipping it was 98.6%, in one run of 14 s each. A lower budget after late cells (`experiments/pixel_path/late_frames_pacer.patch`) never triggered, and gave 80% and 84%: the cells are not late, but the link and the results wait for the quota afterwards. The pacer needs a signal from those, which a slow network link must not raise.
+
+## What stands in the way
+
+By `perf`, the kernels are 7% of a device's CPU time with the small network, and the interpreter 45%. A sample of the Python stacks is flat: no function outside the detector has more than a few percent. The cost is the first touch of each function's code and objects after a sleep, at about 240 ns per cache miss on this host. In the pixel path, about 15 calls of kernels and their wrappers remain. One kernel from the network's codes to the objects could save an estimated 0.2 ms, but the audit needs the distribution in between.
