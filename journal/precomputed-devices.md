@@ -76,9 +76,9 @@ In a microbenchmark, `encode_objects` went from 29 to 8 microseconds, `create_re
 | --- | --- | --- | --- |
 | The link's state machine and driver | 26% | 110 | Not measured |
 | Simulated camera, network and wheel | 19% | 80 | Not measured |
-| Event loop, and samples without a stack | 15% | 65 | Not measured |
+| Event loop, and samples without a stack | 16% | 65 | Not measured |
 | Decoys and payload | 10% | 40 | 26, of which AES takes 6 |
-| Sockets and encryption | 9% | 40 | 1.4 for the cipher |
+| Sockets and encryption | 13% | 40 | 1.4 for the cipher |
 | The camera's state machine | 9% | 40 | Not measured |
 | History records and digests | 8% | 35 | 3 for the digests |
 | Encoding of objects | 3% | 13 | 8 |
@@ -143,3 +143,77 @@ The demo's processes need 80% to 100% of two cores, depending on the hour, so th
 | 7 | The chosen code, at a load of 40 | 90%, 93%, 93%. Each also missed L2 and L3. |
 
 A thread of low priority can be preempted while it holds the interpreter's lock, which stalls all devices of its process. Its effect was not measured apart from that of the later skip.
+
+## Shared sockets, and the goal of 40 microseconds
+
+**The goal is missed by a factor of six.** A frame costs 237 to 259 microseconds on 32 otherwise idle AMD EPYC cores (family 26) that 10,000 devices saturate, in three runs of 25 s at b93549c3. That includes standby sessions, one renewal and the records. The link's core became cheaper after those runs.
+
+### Problem
+
+The first time table of the full fleet spent 615 cores on simulated devices, and mostly measured them. 15,000 cameras on one machine need at most 90 microseconds per frame.
+
+### What was built
+
+A device keeps the product's `Driver`, and so the one implementation of the link's logic. Everything around it is shared or batched.
+
+| Change | Gain by itself |
+| --- | --- |
+| [Decoys drawn as indexes](sparse-decoys.md) | 37 to 10.5 microseconds in a loop. Real cameras gain it too. |
+| One socket per process, with `sendmmsg`, `recvmmsg` and the edge's compiled cipher | Not timed alone. Sending and receiving are now 14% of the samples. |
+| A compiled filter in front of the canary scan | Not timed alone. It is now 2% of the samples. |
+| One slot schedule per process, with no `Frame`, `DetectionResult` or camera objects | Not timed alone |
+| Records of 64 bytes in place of 80, positional packing, and XXH3 in place of SHA-256 | SHA-256 took 0.5 microseconds, four times per frame. |
+| Model files as hard links, and no `fsync` | A version would write 72 GB in the full fleet. File writes had 40% of the samples, waits included, while 1,500 devices renewed. |
+| A fault splits a district into two groups of processes, not ten | Not timed |
+
+Together they halve the cost. These runs alternated on five cores of a busy machine, with 190 devices at 15 frames/s for 20 s and a round trip of 30 to 50 ms. The new code includes the link's new core.
+
+| Code | Microseconds per frame | On time |
+| --- | --- | --- |
+| 2e39289c | 732, 600, 610 | 87.9%, 99.0%, 99.7% |
+| fe4ab6c8 | 336, 300, 286 | 98.5%, 100%, 99.9% |
+
+### Wrong guesses
+
+- **That loop timings add up.** Before building, the parts summed to about 60 microseconds. In the running process each takes two to three times its time in a loop: `create_release` 34 against 10, and the link's core 48 against 15 to 29.
+- **That the devices' objects miss the cache.** A dependent load over 4 MB takes 240 ns on this machine, with or without huge pages, so we planned to prefetch each device's objects. But the core's own benchmark takes 29 microseconds with 500 devices and 15 with 10, so those misses explain only about 14 of its 48. A process of 150 devices was no cheaper than one of 400. No prefetcher was built.
+- **That the shared machine was the cause.** It gave 220 to 290 microseconds, and the idle one 250.
+- **That larger batches would help much.** In simultaneous runs, 200 devices took 242 microseconds on a grid of 4 ms, and 196 on one of 20 ms. 400 devices took 170 on that grid, and their process was saturated.
+
+### What stands in the way
+
+The interpreter has 71% of the samples, the kernel 10%, NumPy 7% and OpenSSL 2%. A frame passes through about 60 Python functions, and none has over 10% of the time. Our reading is that this path is too long for the processor's first-level caches and branch predictor; the virtual machine has no counters that could confirm it.
+
+| Part | Approximate share of the samples |
+| --- | --- |
+| The link's core and driver | 31% |
+| Decoys and cells | 19% |
+| Sockets, cipher and event loop | 21% |
+| Records and the canary scan | 15% |
+| Slot schedule, delays and timers | 9% |
+
+The limit is about 10 microseconds: the prototype in C drove real sessions at 6 to 9 without noise or records. The core alone takes 26 to 29 in a loop over 500 or more devices, so no driver reaches 40 while the core is interpreted. Compiling everything else would leave an estimated 100 to 140.
+
+Two steps remain, in this order:
+
+1. **Compile the core's healthy path from the product's own source.** Numba's records have attributes, so a function of `state.sequence` runs interpreted on a camera's object, and compiled on a row of a fleet's array. The budget, bucket, controller and session counters would have to become one flat state, and the check that runs twice a second would have to be part of it. Faults would still run interpreted.
+2. **Run a device on its events' times, not the host's.** A request waits at least 30 ms in the simulated link. A process could therefore run up to that far behind, in large batches, with the kernel's arrival times, and send on time from a compiled thread. Today its lag counts as the product's latency, so a process gets only 1,500 frames/s.
+
+### The start
+
+A device's start takes two TLS handshakes and about seven datagram calls. 1,200 devices in three processes got online in 21 to 23 s on five cores that other programs shared, which is up to 55 ms each. 8,000 devices that all started at once never got online:
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| A wrong weight gave the servers a lower priority than the devices | No `open_incarnation` was answered for 90 s | The weight was restored. |
+| A process with 400 calls in flight reads their replies after the timeout | Only a sixth of the `open_session` calls succeeded in 120 s | At most 32 devices of a process start at a time. 4,000 then took 80 s. |
+
+One machine therefore cannot show 40,000 cameras that get online within 15 s.
+
+### Full devices
+
+A full device took 13 ms per frame with the large network. It now runs as a board with its share of the host's cores, and so takes the small network, and skips it, by the product's own rules. 200 devices at 5 frames/s on five cores took 7.8 ms per frame, and 39% of their frames were on time. The interpreter had 43% of their samples, and ONNX Runtime 15%. `three_failures.toml` leaves about 2.2 ms per frame on 32 cores, which is less than the interpreted code takes after each process has slept for 200 ms. It needs about 100 of these cores.
+
+### The checker
+
+Indexing a structured array copies each field by itself, and NumPy's set operations are slow on 50 values. With `take`, `compress` and Python's sets, a history of 9,900 frames takes 4.7 microseconds per frame in place of 16.6 (one run each, on a busy machine). That is half a core-hour for the full fleet. No check was changed.

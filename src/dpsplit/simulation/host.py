@@ -43,6 +43,7 @@ from dpsplit.store.client import find_leader_name
 from dpsplit.transport.runtime import Runtime
 
 _RECOVERY_TIMEOUT_S = 120
+_MAX_START_CPU_S = 0.2  # of one device and its servers
 _DEVICE_STOP_TIMEOUT_S = 120
 _LAST_RESULT_DELAY_S = 0.5
 _STATE_INTERVAL_S = 2
@@ -163,7 +164,8 @@ class Host:
     async def _start_roles(self, roles: tuple[Role, ...]) -> None:
         keys = [key for key in self._controllers if key[0] in roles]
         processes = [await self._launcher.start_process(*key) for key in keys]
-        await wait_until_all_ready(processes, HOST_TIMEOUT_S if self._is_distributed else _RECOVERY_TIMEOUT_S)
+        timeout_s = HOST_TIMEOUT_S if self._is_distributed else _RECOVERY_TIMEOUT_S
+        await wait_until_all_ready(processes, timeout_s + _MAX_START_CPU_S * len(self._devices) / count_cores())
         await self._hosts.synchronize_hosts(f"{roles[0]} ready")
 
     async def _resume_processes(self) -> None:
