@@ -89,7 +89,7 @@ A chroma sample covers two rows and columns, so a masked pixel's colour reached 
 
 These figures include the new RTSP client and slots. The aim of 4 is narrowly missed. The pixel path is four to five times its limit.
 
-**A tenth of a core is not enough.** With a quota period of 10 ms, 0 to 5 of about 450 frames were offloaded, although the device needs only 6.5 of its 6.7 ms with the small network, and less when it skips. The pacer counts only the reader's thread, so it lets the device saturate. On a busy host with 0.17 of a core, the pacer never skipped and 56% of the frames were offloaded. With forced skipping it was 98.6%, in one run of 14 s each. A lower budget after late cells (`experiments/pixel_path/late_frames_pacer.patch`) never triggered, and gave 80% and 84%: the cells are not late, but the link and the results wait for the quota afterwards. The pacer needs a signal from those, which a slow network link must not raise.
+**A tenth of a core is not enough.** With a quota period of 10 ms, 0 to 5 of about 450 frames were offloaded, although the device needs only 6.5 of its 6.7 ms with the small network, and less when it skips. A likely cause is that the pacer counts only the reader's thread, and so lets the device saturate. On a busy host with 0.17 of a core, the pacer never skipped and 56% of the frames were offloaded, against 98.6% with forced skipping, in one run of 14 s each. The host's load confounds that: with a lower budget after late cells (`experiments/pixel_path/late_frames_pacer.patch`), no frame was skipped either, and 80% and 84% were offloaded.
 
 ## What stands in the way
 
