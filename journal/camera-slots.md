@@ -75,7 +75,7 @@ Windows that last until a shift occurs cut the first row from 1.8% to 0.4%. A cl
 
 ## CPU
 
-The goal was 4 ms per frame beside decoding and the network, and **it is missed**. On the idle machine one camera takes 10.3 to 12.2 ms and its link 1.2 to 1.5. Decoding and the network take about 5 of that, which leaves 7 to 8. With eight cameras the link takes 0.8 to 1.0 ms per frame, and `benchmarks/link_cost.py` runs its core in 0.02 ms. So the cost is cold caches: at 15 frames/s every stage starts from memory, and a profile has no peak.
+The goal was 4 ms per frame beside decoding and the network, and **it is missed**. On the idle machine one camera takes 10.3 to 12.2 ms and its link 1.2 to 1.5. `benchmarks/device_cost.py` gives the large network 7 ms of that there, and decoding 0.8. In its three runs that left 3.6, 4.7 and 5.5 ms, and with the small network about 4. With eight cameras the link takes 0.8 to 1.0 ms per frame, and `benchmarks/link_cost.py` runs its core in 0.02 ms. So the cost is cold caches: at 15 frames/s every stage starts from memory, and a profile has no peak.
 
 | Stage, on a busy machine | ms |
 | --- | --- |
@@ -99,12 +99,13 @@ One of the slots' 1,125 results was read 155 ms after its first byte although it
 
 One run of 80 s on the idle machine, with both processes of a device on one core. None of 11 cases leaked at a limit of 0.2 bit/s: live, file and API with and without real-time priority, and eight cameras with and without it. The control with output leaked 5.9 bit/s.
 
-The control without output leaked nothing in that run, where it used to leak 0.5 bit/s. Its leak had come from suppression in Python, which is now compiled. It now also converts its results in the loop.
+The control without output leaked nothing in that run, where it used to leak 0.5 bit/s. Its leak had come from suppression in Python, which is now compiled. It now also converts its results in the loop, and leaked 0.21 bit/s in 150 s on busy cores.
 
-The API missed 5% of its slots in that run. Its detection had 25 ms from the previous result, where the ticks had left 37. It now has 36.
+The API missed 5% of its slots in that run. Its detection had 25 ms from the previous result, where the ticks had left 37. It now has 36. On busy cores and with training it still missed 4.5%, so the gain is unconfirmed.
 
 ## What remains
 
-- Eight cameras on two cores, behind 90 ms: 97.6% on time when their frames are spread, and 43 and 50% in phase, with 417 MiB. Those runs precede the choice of the small network by the number of cameras.
+- Eight cameras on two cores, behind 90 ms: 97.6% on time when their frames are spread, and 43 and 50% in phase, with 417 MiB. Those runs precede the choice of the small network by the number of cameras; `docs/multiple-cameras.md` has the later ones.
+- The overload control counts only the reader's thread, which is about half of a small-network device's CPU time. Under a quota of a tenth of a core the whole device saturates before enough frames skip, and about 1% are on time. A lower threshold would make eight cameras in phase skip, and one that follows late results would let a slow link pass for a slow CPU again.
 - With two B-frames, a third of the frames leave the decoder after their deadline. They are released and labelled truly, and the log names the setting.
 - Bugs 753 and 815 keep their reconnection halves. Telling a slow clock from a slow link still rests on the median interval.
