@@ -22,7 +22,10 @@ class TwoEdges:
         self.world, self._replies, self._order = World(**options).go_online(), [], itertools.count()
         self.world.open_session(is_standby=True)
         self._request_count = 0
+        self.actions = []
         self.get_reply_fields = lambda session_number, header: {}
+        self.start_s = 0
+        self.search_times_s = []
         self.run_frames(2 * FPS, lambda *_: round_trip_s)
         self.world.requests, self._request_count, self._outcome_count = [], 0, len(self.world.outcomes)
         self.start_s = self.world.now_s
@@ -49,6 +52,7 @@ class TwoEdges:
                 self.takeover_times_s.append(world.now_s - self.start_s)
             if world.list_actions(transitions.FindSession):
                 self.search_times_s.append(world.now_s - self.start_s)
+            self.actions += world.actions
             world.actions.clear()
 
     def count_lost_frames(self):

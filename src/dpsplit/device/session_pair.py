@@ -189,6 +189,8 @@ class SessionPair:
     def _receive_header(self, number: int, header: ReplyHeader, now_s: float) -> bool:
         session = next((item for item in (self.primary, self.standby) if item and item.number == number), None)
         if session:
+            if header.statement_number > session.statement_number:
+                self._actions.append(ReportStatement(header.statement_number))
             session.receive_header(header, now_s)
         if session and session is self.primary:
             self.is_stopped = header.status == _STOPPED_STATUS

@@ -136,7 +136,7 @@ class EndSearch(Command, frozen=True):
 
 
 class ReportStatement(Command, frozen=True):
-    number: int  # of the fleet statement that the primary session's edge holds
+    number: int  # of the fleet statement that a session's edge holds
 
 
 class ReserveBudget(Command, frozen=True):
