@@ -46,7 +46,6 @@ class LivePicture(NamedTuple):
     time_s: float  # see `TimeAxis`
     timestamp_s: float  # as the source has sent it
     arrived_at_s: float  # of the first byte, on `time.monotonic`
-    held_s: float  # from then until the arrival of the later frame for which the decoder has waited
     idle_s: float  # for which the reader has waited for data since the previous picture
     is_entry_point: bool  # a recording of the stream can begin here
     is_reordered: bool  # the stream has B-frames, so its frames wait in the decoder
@@ -90,7 +89,6 @@ class LiveConnection(abc.ABC):
                     axis.convert_timestamp(timestamp_s, arrived_at_s),
                     timestamp_s,
                     arrived_at_s,
-                    stamp.arrived_at_s - arrived_at_s,
                     self._idle_s - reported_idle_s,
                     is_entry_point,
                     self._is_reordered,

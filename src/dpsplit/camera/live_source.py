@@ -43,6 +43,8 @@ def read_live_frames(source: VideoSource, fps: float, stop: threading.Event) -> 
                     return
                 if isinstance(error, BacklogError) and source.on_backlog:
                     source.on_backlog(schedule.hold_slots())
+                if source.camera_name and str(source) not in str(error):  # the schedule's errors name no source
+                    error = type(error)(f"{source.camera_name}: {error}")
                 delay_s = backoff.record_failure(error)
             stop.wait(delay_s)
 
