@@ -41,9 +41,10 @@ def test_releases_of_a_stalled_link_are_late():
     [
         (range(0, 4000, 100), [100 * index + 45 * (index % 2) for index in range(40)]),
         (range(0, 4000, 100), range(0, 400, 10)),
+        (range(0, 4000, 100), range(0, 6000, 150)),
         ([time_ms % 2**32 for time_ms in range(-2000, 2000, 100)], range(0, 4000, 100)),
     ],
-    ids=["jitter", "fast_file", "wrap"],
+    ids=["jitter", "fast_file", "slow_file", "wrap"],
 )
 def test_other_releases_keep_their_stated_time(timestamps_ms, arrivals_ms):
     assert set(compute_remaining_times_ms(timestamps_ms, arrivals_ms)) == {70}
@@ -52,7 +53,7 @@ def test_other_releases_keep_their_stated_time(timestamps_ms, arrivals_ms):
 def test_lasting_delay_becomes_the_usual_one():
     timestamps_ms = range(0, 10_000, 100)
     arrivals_ms = [time_ms + 500 * (time_ms > 1000) for time_ms in timestamps_ms]
-    assert compute_remaining_times_ms(timestamps_ms, arrivals_ms)[60:] == [70] * 40
+    assert compute_remaining_times_ms(timestamps_ms, arrivals_ms)[20:] == [70] * 80
 
 
 def test_capacity_is_reserved_before_the_first_release():

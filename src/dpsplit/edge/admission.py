@@ -15,10 +15,8 @@ FLOOD_REQUEST_COUNT = 4 * MAX_REQUEST_COUNT
 # How a release relates to those that its session has run.
 NEWEST, REORDERED, REPEATED = range(3)
 _SEQUENCE_LIMIT = 2**62  # the feed stores sequences as signed 64-bit integers
-_JITTER_S = 0.05  # a link's delay may exceed its least one by this much, which the device's estimate covers
 _MAX_HOLD_S = 5.0  # a session ends after so long a silence, so a longer delay is a step of its timestamps
-_OFFSET_TIME_CONSTANT_S = 2.0  # with which a lasting delay becomes the session's usual one
-_MAX_OFFSET_INTERVAL_S = 0.1  # so that the silence before a burst does not count as a lasting delay
+_MAX_OFFSET_STEP_S = 0.1  # per release; it covers jitter, and a source that runs slower than its timestamps
 
 
 @compile_inline
@@ -68,18 +66,18 @@ def compute_deadline(session: Record, timestamp_ms: int, remaining_ms: int, arri
     """Return when the reply must leave. `remaining_ms` omits any time for which a stalled link has held the release.
 
     A deadline follows its capture by a constant time, so a session's deadlines differ from its timestamps by a
-    constant offset. A release with a larger offset than the recent ones has been held for the difference.
+    constant offset. The usual offset rises no faster than the time between arrivals, which is short within a burst.
+    A release with a larger one has been held for the difference.
     """
     deadline_s = arrival_s + remaining_ms / 1000
     offset_s = deadline_s - timestamp_ms / 1000
-    delay_s: float = offset_s - session.deadline_offset_s
-    interval_s = min(arrival_s - session.last_arrival_s, _MAX_OFFSET_INTERVAL_S)
+    step_s = min(max(0.0, arrival_s - session.last_arrival_s), _MAX_OFFSET_STEP_S)
+    hold_s: float = offset_s - session.deadline_offset_s - step_s
+    if not 0 < hold_s < _MAX_HOLD_S:
+        hold_s = 0.0
     session.last_arrival_s = arrival_s
-    if not 0 < delay_s < _MAX_HOLD_S:
-        session.deadline_offset_s = offset_s
-        return deadline_s
-    session.deadline_offset_s += delay_s * max(0.0, interval_s) / _OFFSET_TIME_CONSTANT_S
-    return deadline_s - max(0.0, delay_s - _JITTER_S)
+    session.deadline_offset_s = offset_s - hold_s
+    return deadline_s - hold_s
 
 
 @compile_cached

@@ -11,7 +11,7 @@ from dpsplit.edge.reporting import recent_replies
 from dpsplit.edge.request_queue import WAITING, add_event, set_status
 from dpsplit.edge.scheduling import Limits, SchedulerArrays
 from dpsplit.edge.secure_socket import REQUEST_HEADER_BYTES, SecureArrays
-from dpsplit.protocol.datagrams import MAX_EDGE_LATENCY_MS, EdgeState, Kind, Status
+from dpsplit.protocol.datagrams import FEED_DEADLINE_S, MAX_EDGE_LATENCY_MS, EdgeState, Kind, Status
 from dpsplit.tracking.compilation import Array, Record
 from dpsplit.tracking.records import build_dtype
 from dpsplit.tracking.vector import prefetch_rows
@@ -165,8 +165,8 @@ def _add_reply(arrays: BatchArrays, entry: Record, header: Record, latency_ms: i
 def finish_batch(arrays: BatchArrays, now_s: float) -> tuple[int, int, int]:
     """Answer every request that no longer waits.
 
-    Return the number of answered releases, how many of them arrived in time and were refused for load or served late,
-    and the number of releases that still wait.
+    Return the number of answered releases, how many of them the worker has refused for load or kept for too long, and
+    the number of releases that still wait.
     """
     queue = arrays.scheduler.queue
     release_count = missed_count = 0
@@ -181,7 +181,8 @@ def finish_batch(arrays: BatchArrays, now_s: float) -> tuple[int, int, int]:
             arrays.status_counts[entry.status] += 1
             arrays.latency_counts[latency_ms] += entry.status == Status.OK.value
             is_late = entry.arrival_s < entry.deadline_s < now_s and now_s - entry.arrival_s > _MIN_LATE_LATENCY_S
-            missed_count += is_late or entry.status == Status.OVERLOADED.value
+            is_expired = now_s - entry.arrival_s > FEED_DEADLINE_S
+            missed_count += is_late or is_expired or entry.status == Status.OVERLOADED.value
     batch_socket.send_datagrams(arrays.secure.socket)
     request_queue.remove_finished_entries(queue)
     return release_count, missed_count, queue.counts[0].entry_count
