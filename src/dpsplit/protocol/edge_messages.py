@@ -9,7 +9,7 @@ from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Count, Empty, Name
 from dpsplit.protocol.method import Method
 
-COMPILATION_NOTICE = "the first start after an installation compiles the edge's code, which takes about 30 s"
+COMPILATION_NOTICE = "the first start after an installation compiles the edge's code, which takes about 60 s"
 MAX_LISTED_IDLE_COUNT = 20
 LISTING_LIFETIME_S = 5.0
 _MAX_EDGE_LIST_BYTES = 2**20
