@@ -1,20 +1,26 @@
 import asyncio
+import math
 import time
+import types
+from unittest import mock
 
 import aiohttp
 import pytest
 
 from dpsplit.common.errors import InvalidInputError, UnavailableError
-from dpsplit.configuration.endpoints import LOOPBACK_HOST
+from dpsplit.configuration.endpoints import LOOPBACK_HOST, EdgeEndpoint
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.method import Method
 from dpsplit.simulation.fault_table import FaultTable
+from dpsplit.simulation.fleet import Fleet
+from dpsplit.simulation.injector import Injector
+from dpsplit.simulation.layout import assign_rows
 from dpsplit.simulation.network import SimulatedNetwork, build_uniform_link
 from dpsplit.simulation.placement import Placement
 from dpsplit.simulation.rendezvous import HostGroup, RemoteRendezvous, derive_cipher, serve_rendezvous
-from dpsplit.simulation.scenario import NetworkSettings
+from dpsplit.simulation.scenario import NetworkSettings, Scenario
 from dpsplit.transport.rpc_server import serve_methods
 from tests.support.deployment import wait_until
 
@@ -119,3 +125,69 @@ async def test_hosts_share_values_only_with_the_same_secret_and_scenario():
             with pytest.raises(InvalidInputError, match="another secret, scenario"):
                 await other.put_value("topic", 0, b"forged")
         assert await first.wait_for_value("topic") == b"value"
+
+
+@pytest.fixture
+def datagram_link(tmp_path):
+    """Return a channel whose timers the test runs, and the channel beneath it."""
+    table = FaultTable.create(tmp_path / "table", [Role.EDGE, Role.DEVICE])
+    table.link_fault_counts[DEVICE_ROW] = 1
+    link = types.SimpleNamespace(table=table, timers=[], inner=mock.Mock(), round_trip_s=0.05)
+    network = SimulatedNetwork(
+        table,
+        DEVICE_ROW,
+        {"edge": SERVER_ROW},
+        lambda now_s: link.round_trip_s,
+        lambda time_s, callback: link.timers.append((time_s, callback)),
+        lambda *_: link.inner,
+    )
+    link.channel = network.open_channel(EdgeEndpoint(name="edge", port=1), None, None, None)
+    return link
+
+
+def test_datagram_waits_for_the_delay_and_the_stall(datagram_link):
+    link = datagram_link
+    link.table.extra_delays_s[DEVICE_ROW] = 1
+    link.table.stall_counts[DEVICE_ROW] = 1
+    start_s = time.monotonic()
+    link.channel.send_message(b"a")
+    due_s, callback = link.timers.pop()
+    assert start_s <= due_s - 1.05 <= time.monotonic()
+    callback()
+    link.inner.send_message.assert_not_called()
+    link.table.stall_counts[DEVICE_ROW] = 0
+    link.timers.pop()[1]()
+    link.inner.send_message.assert_called_once_with(b"a")
+
+
+def test_address_change_and_traced_loss_drop_datagrams(datagram_link):
+    link = datagram_link
+    link.channel.send_message(b"in flight")
+    link.table.address_numbers[DEVICE_ROW] = 1
+    link.channel.send_message(b"new")
+    link.round_trip_s = math.inf
+    link.channel.send_message(b"lost")
+    for _, callback in link.timers:
+        callback()
+    assert link.inner.mock_calls == [mock.call.change_address(1), mock.call.send_message(b"new")]
+
+
+async def test_targets_return_evenly_over_the_ramp(deployment, tmp_path):
+    fault = {
+        "at_s": 0,
+        "action": "partition",
+        "role": "device",
+        "district": 0,
+        "fraction": 1,
+        "duration_s": 2,
+        "ramp_s": 8,
+    }
+    scenario = Scenario.model_validate(
+        {"seed": 1, "duration_s": 20, "cluster": {"edge_count": 1}, "fleet": {"device_count": 4}, "faults": [fault]}
+    )
+    fleet = Fleet(scenario)
+    table = FaultTable.create(tmp_path / "table", [role for role, _ in assign_rows(deployment.configuration, fleet)])
+    injector = Injector(scenario, deployment.configuration, fleet, table, {}, None, None, tmp_path, [], lambda _: None)
+    injector._sleep_until = mock.AsyncMock()
+    await injector.run_faults()
+    assert sorted(call.args[0] for call in injector._sleep_until.mock_calls) == [0, 4, 6, 8, 10]
