@@ -39,7 +39,7 @@ The control process knows each session's home and rate. It takes its share of ea
 
 **A session survives 3 s of silence, and the device keeps releasing.** It used to end after about 1.3 s, which lost the frames of a stall of 1.5 s from the feed. The search for another edge no longer waits for that end. It starts after 0.3 s without a standby, and after 1.2 s if the standby is silent too: 0.3% of the trace's round trips are longer than that, and 0.9% longer than 0.4 s, beside 1% that are lost.
 
-**An upload is resent only when its edge no longer confirms it.** Never resending after a voluntary move would lose the upload if the old edge died later. The coordinator could name the missing uploads, but that needs a path through all edges. So a camera that has moved polls its old edge with a datagram call. The edge also denies the upload if no coordinator has called it for 3 s, because an edge that is cut off moves its cameras for that very reason.
+**An upload is resent only when its edge no longer confirms it.** Never resending after a voluntary move would lose the upload if the old edge died later. The coordinator could name the missing uploads, but that needs a path through all edges. So a camera that has moved polls its old edge with a datagram call. The edge also denies the upload if no coordinator has called it for 3 s, because an edge that is cut off moves its cameras for that very reason. The first version answered any key that named the camera, which a review of the datagram calls found.
 
 ## What failed
 
@@ -47,8 +47,8 @@ The control process knows each session's home and rate. It takes its share of ea
 | --- | --- | --- |
 | An edge shed its excess to any listed spare capacity | When all edges became overloaded, each still saw the others' old listings: 0.5 refused attempts per camera. Requiring listings newer than the excess fixed the start, but the same happened at the end of the overload (21 attempts by 48 cameras). | Spare capacity counts once it has existed beside the excess for 0.5 s: no attempt. It costs a hot district about a second: its second second fell from 98% to 62%. |
 | The backoff recovered in 2 s (5.3 s before) | The cameras that stayed on a hot edge held the district at 98.7% in its fourth second. | 1.25 s. A lasting overload of 1.6 then gets 1.22 times the capacity in releases, against 1.15. |
-| A moment of silence ended any other trial | A host that dropped 40% of its datagrams restarted every trial. It still had 1.39 times its capacity after 10 s, and 0.14 after 20 s. | A running trial tolerates a longer silence: 0.72 and 0.72 (275 cameras). |
-| Cameras left a late edge within 2 to 8 s | The queue and the windows delay the feedback by about 3.5 s, so the host fell to 0.24 of its capacity. | 2 to 10 s. One run with 2 to 11 s gave 0.59. |
+| A moment of silence ended any other trial | A host that dropped 40% of its datagrams restarted every trial. It still had 1.39 times its capacity after 10 s, and 0.14 after 20 s (132 cameras). | A running trial tolerates a longer silence: 0.72 and 0.72 (275 cameras). |
+| Cameras left a late edge within 2 to 8 s | The queue and the windows delay the feedback by about 3.5 s, so the host fell to 0.24 of its capacity (132 cameras). | 2 to 10 s. One run with 2 to 11 s gave 0.59. |
 | No sample from a retried release | After a jump from 0 to 80 ms, every release was retried, so the timeout never grew. | Taking those samples inflated the timeout under 3% loss. Karn's rule does neither: the timeout grows until the next clean sample. |
 | TCP's estimator alone | After a stall of 2.5 s, a standby's timeout stayed at seconds, since it gets one sample in 5 s. | Both estimates stay within a bound of their latest sample. |
 | A slot ran the due timers before its noise | The actions are performed after the noise, so a heartbeat's time would have shown how long the cells took. Found by reading. | No session's timer runs between a slot and its release. |
@@ -69,6 +69,24 @@ The stated round trip opens no new timing channel: `remaining_ms` already showed
 | The cellular trace | 600 | 94.7% in all | 0.19 sessions per camera and minute, from outages above 3 s |
 
 ## Real processes
+
+`benchmarks/link_faults.py` ran on an idle machine of 32 cores, with precomputed devices, one worker per edge and one accountant. The small cases ran four at a time, on 8 cores each. No run violated a safety condition. 2e39289c was not run beside them, since it lacks these scenarios and its devices cost 1 ms per frame.
+
+The first series had its faults at 10 s, where [a mistake](link-cost.md#what-failed) made the devices renew their grants together, and the simulator skipped frames. The second had the fix, and its faults at 16 s, after the renewals. No frame was skipped in it, except 0.08% in the hot district.
+
+| Case | Cameras | First series | Second series |
+| --- | --- | --- | --- |
+| One of four edges dies | 600 | At most 11 and 9 frames lost; others 96.5% | At most 2, 2 and 2; others 100% |
+| Twelve of 24 die | 1,800 | 58, 87, 78, 96, 99.2%; standbys after 7.6 s | 73, 90, 100%; 7.8 s |
+| A hot district, from the start | 5,200; 4,400 | 88.7% in all. The edge fell to 10,000 frames/s during the renewals. | 95, 99.2, 99.9%, and 99.0% in all. The edge went from 25,000 frames/s to 20,000. |
+| 30% of the links stall for 1 s | 600 | 53, 99, 86, 100%; no session | 73, 100%; no session |
+| 65 ms more delay for 30 s | 600 | 39% during it, 100% in the next second; no session | Not repeated |
+| The recorded cellular trace | 600 | 93.8%, of 94.0% allowed; 0.12 sessions per camera and minute | Not repeated |
+| Two workers get 72,000 frames/s | 4,800 | They served up to 38,000 each, so this was no overload | Not repeated |
+
+A simulated device costs 250 microseconds per frame, so one machine generates about 100,000 frames/s. That is too little for three times a worker's capacity, or for 1.6 times that of two. The hot district had 55,000 frames/s, against 29,000 to 38,000 that a worker served in other runs. It shed before the first frame, by the declared rates, so a sudden overload of a real edge is unmeasured.
+
+With one RTSP camera behind a shaped link, 95% of the frames reached the feed at a round trip of 1.5 s, and 100% through three stalls of 1.5 s. Behind a NAT that forgets after 2 s, 100% were offloaded. Each ran once. The missing 5% were not examined.
 
 ## What stands in the way
 
