@@ -89,7 +89,7 @@ def test_indexes_and_source_times_rise_for_any_timestamps(steps):
             continue
         if frame_index is not None:
             assert frame_index > previous[0] and schedule.source_time_s > previous[1]
-            assert frame_index > schedule.source_time_s * 15 - 1
+            assert -1 < frame_index - schedule.source_time_s * 15 < 2
             previous = frame_index, schedule.source_time_s
 
 

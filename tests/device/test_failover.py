@@ -58,14 +58,15 @@ class TwoEdges:
     def count_lost_frames(self):
         return sum(outcome.reason is not None for outcome in self.world.outcomes[self._outcome_count :])
 
-    def measure_overhead_share(self):
-        """Return the share of the bytes that are not releases to the primary."""
+    def measure_overhead_share(self, session_numbers=(PRIMARY, STANDBY)):
+        """Return the share of all bytes that those sessions send beside the releases to the primary."""
 
         def get_size_bytes(body):
             return REQUEST_STRUCT.size + REPLY_STRUCT.size + 2 * 51 + len(body)  # with IPv4, UDP and encryption
 
         sizes = [((number, header.kind), get_size_bytes(body)) for number, header, body in self.world.requests]
-        return sum(size for key, size in sizes if key != (PRIMARY, Kind.RELEASE)) / sum(size for _, size in sizes)
+        overheads = [size for key, size in sizes if key != (PRIMARY, Kind.RELEASE) and key[0] in session_numbers]
+        return sum(overheads) / sum(size for _, size in sizes)
 
 
 @pytest.mark.parametrize("round_trip_s", [0, 0.02, 0.05, 0.1])
@@ -100,6 +101,7 @@ def test_lossy_link_causes_no_takeover_and_little_overhead(loss_fraction):
     edges.run_frames(60 * FPS, lambda *_: math.inf if generator.random() < loss_fraction else 0.04)
     assert not edges.takeover_times_s and not edges.search_times_s
     assert edges.measure_overhead_share() < 0.02
+    assert edges.measure_overhead_share([STANDBY]) < 0.01
 
 
 def get_throttled_delay_s(time_s):

@@ -3,10 +3,12 @@
 import collections
 import math
 from typing import NamedTuple
+from unittest import mock
 
 import numpy as np
 import pytest
 
+from dpsplit.camera.time_axis import TimeAxis
 from dpsplit.camera.video_schedule import BacklogError, FramePlan, LiveSchedule
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.device import mailbox as mailbox_module
@@ -29,6 +31,7 @@ from dpsplit.privacy.levels import LEVEL_COSTS
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.privacy.release import create_release
 from tests.support.noise import seed_noise
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 LAYOUT = load_packaged_model().spec.layout
 MODEL = ModelLoaded(1, bytes(32), LAYOUT)
@@ -136,11 +139,17 @@ def test_wait_settles_just_above_the_work(source_fps, fps):
     assert run.compute_request_fraction() < 0.1
 
 
-@pytest.mark.parametrize("clock_rate", [0.99, 0.9999, 1.001, 1.02, 1.2])
+@pytest.mark.parametrize("clock_rate", [0.99, 0.9999, 1.001, 1.02, 1.2, 1.5])
 def test_slots_follow_a_drifting_clock(clock_rate):
     run = LiveRun(np.arange(1800) / 15, draw_jitter_s(1800), clock_rate=clock_rate)
     assert run.compute_timely_fraction(1200) > 0.98
     assert run.compute_request_fraction() < (0.03 if abs(clock_rate - 1) < 0.002 else 0.25)
+
+
+def test_frames_of_a_half_speed_clock_are_released():
+    """Most of its results are on time only after minutes, since a request moves the slots by at most 32 ms."""
+    run = LiveRun(np.arange(1800) / 15, draw_jitter_s(1800), clock_rate=2)
+    assert run.compute_released_fraction(1200) > 0.98
 
 
 @pytest.mark.parametrize("delay_s", [0.08, 0.3, 1.2])
@@ -213,19 +222,64 @@ def test_variable_frame_rate_keeps_its_slots(duration_s):
     assert run.compute_timely_fraction(45 + 15 * (duration_s == 1)) > 0.98
 
 
-@pytest.mark.parametrize("backlog_s", [0.05, 1.9, 4])
-def test_arrival_and_work_times_move_no_slot_without_a_request(monkeypatch, backlog_s):
-    """The longest backlog ends the connection. The others precede a change of the frame rate."""
+def list_read_times_s(*arguments, **options):
+    """Return the times of a `LiveRun`'s slots if no release carries a request. The decoys are the same in each call."""
+    with seed_noise("twin"), mock.patch.object(mailbox_module, "can_carry_request", return_value=False):
+        return [record.read_at_s for record in LiveRun(*arguments, **options).records]
 
-    def list_read_times_s(*arguments, **options):
-        with seed_noise("twin"):
-            return [record.read_at_s for record in LiveRun(times_s, *arguments, **options).records[:250]]
 
-    monkeypatch.setattr(mailbox_module, "can_carry_request", lambda sequence: False)
-    times_s = np.cumsum([1 / 15] * 100 + [1 / (15 if backlog_s > 2 else 5)] * 300)
-    delays_s = draw_jitter_s(400, 0.01) * (times_s > 1.2)
-    work_s = np.where(np.arange(400) == 95, backlog_s, WORK_S)
-    assert list_read_times_s(delays_s, work_s=work_s) == pytest.approx(list_read_times_s(), abs=1e-6, rel=0)
+def assert_same_times(times_s, expected_times_s, *, slot_count):
+    assert min(len(times_s), len(expected_times_s)) >= slot_count
+    assert times_s[:slot_count] == pytest.approx(expected_times_s[:slot_count], abs=1e-6, rel=0)
+
+
+@pytest.mark.parametrize(("backlog_s", "new_fps"), [(0.05, 5), (1.9, 5), (4, 15)])
+def test_arrival_and_work_times_move_no_slot_without_a_request(backlog_s, new_fps):
+    """The longest backlog ends the connection. The comparison outlasts the 30 s that are then planned."""
+    times_s = np.cumsum([1 / 15] * 100 + [1 / new_fps] * 600)
+    delays_s = draw_jitter_s(700, 0.01) * (times_s > 1.2)
+    work_s = np.where(np.arange(700) == 95, backlog_s, WORK_S)
+    assert_same_times(list_read_times_s(times_s, delays_s, work_s=work_s), list_read_times_s(times_s), slot_count=650)
+
+
+@pytest.mark.xfail(reason="bug 1081: arrival times tell a jump of the timestamps from a gap", raises=OpenBugError)
+def test_arrival_time_moves_no_slot_after_a_timestamp_jump():
+    def list_repaired_read_times_s(delay_s):
+        axis = TimeAxis()
+        arrivals_s = np.maximum.accumulate(indexes / 15 + delay_s * (indexes == 100))
+        times_s = np.array(list(map(axis.convert_timestamp, indexes / 15 + 0.11 * (indexes >= 100), arrivals_s)))
+        return list_read_times_s(times_s, arrivals_s - times_s)
+
+    indexes = np.arange(200)
+    expected_times_s = list_repaired_read_times_s(0)
+    assert_same_times(list_repaired_read_times_s(0.03), expected_times_s, slot_count=180)
+    delayed_times_s = list_repaired_read_times_s(0.07)
+    with expect_open_bug():
+        assert_same_times(delayed_times_s, expected_times_s, slot_count=180)
+
+
+@pytest.mark.xfail(reason="bug 1082: a drift of 2 s takes a second anchor in one connection", raises=OpenBugError)
+@pytest.mark.parametrize("clock_rate", [0.95, 1.05])
+def test_arrival_times_move_no_slot_after_a_drift(clock_rate):
+    times_s = np.arange(1000) / 15
+    expected_times_s = list_read_times_s(times_s, clock_rate=clock_rate)
+    delayed_times_s = list_read_times_s(times_s, 0.03 * (times_s > 10), clock_rate=clock_rate)
+    assert_same_times(delayed_times_s, expected_times_s, slot_count=450)
+    with expect_open_bug():
+        assert_same_times(delayed_times_s, expected_times_s, slot_count=950)
+
+
+@pytest.mark.xfail(reason="bug 1083: a backlog suspends the fits of uneven timestamps for 30 s", raises=OpenBugError)
+def test_backlog_moves_no_slot_of_uneven_timestamps():
+    def list_backlog_read_times_s(backlog_s):
+        return list_read_times_s(times_s, work_s=np.where(np.arange(300) == 95, backlog_s, WORK_S))
+
+    times_s = np.arange(300) / 15 + np.random.default_rng(1).normal(0, 0.002, 300)
+    expected_times_s = list_backlog_read_times_s(WORK_S)
+    assert_same_times(list_backlog_read_times_s(1.9), expected_times_s, slot_count=250)
+    delayed_times_s = list_backlog_read_times_s(4)
+    with expect_open_bug():
+        assert_same_times(delayed_times_s, expected_times_s, slot_count=250)
 
 
 def test_slots_end_soon_after_the_source_and_resume_with_it():
