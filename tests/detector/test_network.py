@@ -7,7 +7,11 @@ from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.metrics import compute_accuracy
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.network import MAX_CANDIDATE_COUNT, Network, convert_inputs
+from dpsplit.detector.overlap import compute_iou
 from dpsplit.scenes.clips import FIRST_UNSEEN_SEED, SceneSettings, render_clip
+from dpsplit.scenes.sprites import CYCLIST
+from dpsplit.scenes.street.scene import StreetScene
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 GRAPHS, MODEL = load_graphs(), load_packaged_model()
 
@@ -51,3 +55,22 @@ def test_large_network_runs_if_the_model_lacks_the_preferred_one():
     assert network.name == "small"
     network.load_model(MODEL.select_network("large"))
     assert network.name == "large"
+
+
+@pytest.mark.xfail(reason="bug 1061: the small network's cyclists score too low for tracks", raises=OpenBugError)
+def test_small_network_gives_as_many_cyclists_a_high_score_as_the_large_one():
+    counts = dict.fromkeys(MODEL.network_names, 0)
+    for seed in range(40):
+        scene, network = StreetScene(seed, 20), Network(GRAPHS, MODEL)
+        for time_s in (1, 4, 7, 9.9, 10):
+            frame = scene.render_frame(time_s)
+            inputs = network.observe_frame(frame.pixels, time_s)
+        for name in counts:
+            network.preferred_name = name
+            boxes = network.detect_objects(inputs)
+            boxes = boxes[(boxes[:, 5] == CYCLIST) & (boxes[:, 4] > 0.5)]
+            overlaps = compute_iou(frame.labels[frame.labels[:, 0] == CYCLIST, None, 1:], boxes)
+            counts[name] += (overlaps > 0.5).any(1).sum()
+    assert counts["large"] >= 5
+    with expect_open_bug():
+        assert counts["small"] >= 0.85 * counts["large"], counts
