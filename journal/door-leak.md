@@ -93,7 +93,11 @@ Accuracy, from the same cached detections under one secret, at the cap, in 16 or
 The second row's attackers model their errors as correlated, but were not adapted to the drift. One appearance got worse: in the store aisle, `known_secret` rose from 24% to 31%, and `exact_video` from 5% to 9%, in 192 trials
 each. The suppression's ramps probably make an overlapping box depend on the head there.
 
-With the network on one frame in 4, the separations of the six appearances rise from 10, 16, 7, 0.9, 2.3 and 0.1 to 14, 23, 11, 1.0, 10 and 0.8. None jumps as it did with extrapolation, from 4 to 76.
+With the network on one frame in 4, the separations of the six appearances rise from 10, 16, 7, 0.9, 2.3 and 0.1 to 14, 23, 11, 1.0, 10 and 0.8. At one in 8 they are 34, 43, 10, 1.3, 19 and 1.9, and `known_secret` has 60% in 10 s.
+The other attackers gain nothing from that, so it is probably detail that only an exact copy repeats: the template's samples are whole pixels, and a match's weight is a steep power of its cost. A fresh random offset of
+each template is untried. Extrapolation was not run through these attackers at those strides.
+
+Before the suppression was limited to head-sized, centred parts, and told the drift, `exact_video` had 5.5 / 24 and `estimated_warp` 6.2 / 27. Right counts cost that gain.
 
 ## What stands in the way (bug 1071)
 
