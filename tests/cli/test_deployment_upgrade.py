@@ -1,4 +1,4 @@
-"""Release 0.3.0 writes a deployment and its backups, which this release opens whole."""
+"""Release 0.3.0, with or without its later fixes, writes a deployment and its backups, which this release opens whole."""
 
 import contextlib
 import json
@@ -10,7 +10,7 @@ import pytest
 from dpsplit.scenes.clips import SceneSettings, render_clip
 from tests.support.approval import build_trained_model
 from tests.support.command import run_command, run_init_command, start_command, wait_for_text
-from tests.support.releases import THIRD_RELEASE_COMMIT, extract_release
+from tests.support.releases import FIXED_THIRD_RELEASE_COMMIT, THIRD_RELEASE_COMMIT, extract_release
 from tests.support.video import run_ffmpeg, write_video
 
 LINES = [{"name": f"line {x}", "points": [[x, 1], [x, 0]]} for x in (0.3, 0.5, 0.7)]
@@ -66,14 +66,15 @@ class Fleet:
 
 @pytest.mark.slow
 @pytest.mark.parametrize("store_kind", ["sqlite", "etcd"])
-def test_deployment_and_backups_of_the_third_release_open_whole(tmp_path, store_kind):
-    directory, options = tmp_path / "fleet", extract_release(THIRD_RELEASE_COMMIT, tmp_path)
+@pytest.mark.parametrize("commit", [THIRD_RELEASE_COMMIT, FIXED_THIRD_RELEASE_COMMIT])
+def test_deployment_and_backups_of_the_third_release_open_whole(tmp_path, store_kind, commit):
+    directory, options = tmp_path / "fleet", extract_release(commit, tmp_path)
     earlier, current = Fleet(directory, **options), Fleet(directory)
     frames = render_clip(SceneSettings(seed=11, frame_count=225)).frames
     clip_path = write_video(tmp_path / "clip.mp4", frames, options=("-pix_fmt", "yuv420p", "-g", 15, "-bf", 0))
     run_ffmpeg("-stream_loop", 19, "-i", clip_path, "-c", "copy", video_path := tmp_path / "street.mp4")
     (tmp_path / "lines.json").write_text(json.dumps({"cameras": {"gate": {"lines": LINES}}}))
-    (tmp_path / "model").write_bytes(build_trained_model().content)
+    (tmp_path / "model").write_bytes(build_trained_model().select_network("large").content)
 
     run_init_command(directory, "--store", store_kind, **options)
     with earlier.run_servers():
@@ -95,6 +96,14 @@ def test_deployment_and_backups_of_the_third_release_open_whole(tmp_path, store_
         assert (current.read_state(), current.read_spend()) == (expected_state, spend)
         all_crossings = current.read_crossings()
         assert all_crossings == last_crossings
+        # The upgraded camera keeps its directory and its account, and counts with the earlier release's model.
+        run_ffmpeg("-stream_loop", 5, "-i", clip_path, "-vf", "hflip", "-bf", 0, other_path := tmp_path / "other.mp4")
+        with start_command(
+            "serve", "device", other_path, "--name", "gate", log_path=tmp_path / "new.log", cwd=directory
+        ):
+            wait_for_value(current.read_crossings, lambda counts: sum(counts.values()) > sum(last_crossings.values()))
+        assert current.read_spend() > spend
+        all_crossings = current.read_crossings()
 
     for restores_store in False, True:
         for name in ("feed", "edge", "store")[: 2 + restores_store]:

@@ -7,6 +7,7 @@ from pathlib import Path
 FIRST_RELEASE_COMMIT = "8cda94c"
 SECOND_RELEASE_COMMIT = "8aa761b"
 THIRD_RELEASE_COMMIT = "bbe796b"
+FIXED_THIRD_RELEASE_COMMIT = "2e39289c"
 
 
 def extract_release(commit, directory):
