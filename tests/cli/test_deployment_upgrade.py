@@ -1,4 +1,4 @@
-"""Release 0.3.0, with or without its later fixes, writes a deployment and its backups, which this release opens whole."""
+"""Release 0.3.0, with or without its fixes, writes a deployment and backups, which this release opens whole."""
 
 import contextlib
 import json
