@@ -26,6 +26,14 @@ The proof named the first, and the manual's list of exceptions did not. That lis
 - **A slow caller** is the old exception, bug 315. An edge that replies late leaves a program only three quarters of the 36 ms lead, so it can make one count as slow that would otherwise keep its rate. The ticks had the same rule.
 - **Misses that another camera causes** change only the list of the missed release.
 
+## Suspected, and not confirmed
+
+One thread runs the slots of all cameras on a board, and encoding takes 1 µs without objects and 18 µs with ten, when warm. A slot that starts just before another camera's send therefore delays it by a time that depends on the pixels. The audit's eight cameras are 8 ms apart, which avoids that case.
+
+With all eight in phase, runs of 69 and 129 s found no leak, with or without real-time priority, at limits of 0.25 and 0.13 bit/s. In the longer ones the secret moved a send by −10 ± 42 µs and 19 ± 58 µs, with one standard error. Other cores were busy and no control ran, so a shift of the expected size would not have shown. An idle run with a control should settle it.
+
+Two more follow from reading, and have no test. `find_unprepared_number` reads the end of the plan, so a backlog of nearly 2 s could move the slot at which a model changes. A file's period comes from a benchmark whose time includes the load of the board's other cameras.
+
 ## Tests and checker
 
 | Change | Judgement |
