@@ -84,12 +84,22 @@ A chroma sample covers two rows and columns, so a masked pixel's colour reached 
 | Host | Before | Large network | Small network |
 | --- | --- | --- | --- |
 | Oversubscribed, alternating, two runs | 14.9, 14.1 | 9.1, 10.0 | 8.2, 8.3 |
-| With spare cores, three runs | Not run | 5.5, 4.7, 3.6 | 4.1, 3.7, 4.3 |
-| Of that, the pixel path | | 1.4 to 1.6 | About 1 |
+| Idle, alternating, three runs of 15 s | 7.6, 6.7, 7.6 | 6.5, 4.9, 4.4 | 4.4, 4.1, 4.4 |
+| Of that, the pixel path | | 1.4 to 1.7 | 0.9 to 1.2 |
+| Another host with spare cores, three runs of 30 s | Not run | 5.5, 4.7, 3.6 | 4.1, 3.7, 4.3 |
 
-These figures include the new RTSP client and slots. The aim of 4 is narrowly missed. The pixel path is four to five times its limit.
+On the idle host, the new code ran beside five other devices on other cores, and the old code alone. These figures include the new RTSP client and slots. The aim of 4 is missed. The pixel path is four to five times its limit.
 
-**A tenth of a core is not enough.** With a quota period of 10 ms, 0 to 5 of about 450 frames were offloaded, although the device needs only 6.5 of its 6.7 ms with the small network, and less when it skips. A likely cause is that the pacer counts only the reader's thread, and so lets the device saturate. On a busy host with 0.17 of a core, the pacer never skipped and 56% of the frames were offloaded, against 98.6% with forced skipping, in one run of 14 s each. The host's load confounds that: with a lower budget after late cells (`experiments/pixel_path/late_frames_pacer.patch`), no frame was skipped either, and 80% and 84% were offloaded.
+**A tenth of a core is not enough.** These are the offloaded shares in three runs of 15 s on the idle host, with a quota period of 10 ms and no round trip. The quota starts while the large network runs, so each run includes the change.
+
+| Share of a core | The pacer's busy fraction | Offloaded | CPU per frame, ms |
+| --- | --- | --- | --- |
+| 0.15 | 0.75, the default; nothing was skipped | 74%, 72%, 66% | 7.5 to 8.2 |
+| 0.1 | 0.75 | 0%, 1%, 0% | 6.7 |
+| 0.1 | 0.4 | 39%, 44%, 5% | 5.9 to 6.6 |
+| 0.1 | 0.1, which skips all that it may | 14%, 73%, 3% | 5.6 to 6.5 |
+
+The guess was that the pacer is the cause, since it counts only the reader's thread, and on a busy host forced skipping had raised 56% to 98.6%. The table shows that skipping helps, but cannot suffice: a device that skips still needs nearly its whole quota, including the cost of the benchmark's stop signals. A lower budget after late cells (`experiments/pixel_path/late_frames_pacer.patch`) never skipped a frame at 0.17 of a busy core.
 
 ## What stands in the way
 
