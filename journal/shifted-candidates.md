@@ -8,7 +8,9 @@ A board that is too slow runs the network on one frame in 2 to 8. It extrapolate
 
 A release must be continuous in the pixels, or another face gives other boxes. In a prototype, a Kalman tracker separated two heads by 77 where the full rate gave 4. The prototype's template matching took its templates from the 24 best boxes after greedy suppression, which is a threshold and an order.
 
-`detector/shifting.py` has neither. Every candidate above a score of 0.15 is its own template, the search returns a weighted mean of all displacements, and a candidate takes the weighted mean of the results of the candidates that overlap it. All weights are ramps. Nothing outlasts a detection. Sampling is by the nearest pixel of the warped frame, so an attacker without the secret cannot predict it. `dpsplit audit` measures what remains.
+`detector/shifting.py` has neither. Every candidate above a score of 0.15 is its own template, the search returns a weighted mean of all displacements, and a candidate takes the weighted mean of the results of the candidates that overlap it. All weights are ramps. Nothing outlasts a detection. Sampling is by the nearest pixel of the warped frame, so an attacker without the secret cannot predict it.
+
+The audit, with 24 heads and six real appearances, finds no gain at 1 in 4 or 8 for an attacker without the secret. **One who knows the secret gains:** 27% of the heads at the full rate, 37% at 1 in 4 and 60% at 1 in 8. The likely cause is that the nearest pixel and the power of 24 are continuous only on average, and amplify a small change of a box. A fresh random offset of each template's samples is untried.
 
 That is up to 192 templates instead of 24. It is affordable because the search steps by the template's own pitch: one window of 16 x 16 samples serves all 81 displacements, and a displacement is an offset into the flattened window, so the comparison is one vectorized loop. The prototype gathered 5,184 samples per box; this gathers 448. The weights are a power of the cost by squaring, without a logarithm or an exponential. A frame with 175 candidates takes 0.3 ms on cold caches.
 
