@@ -1,6 +1,8 @@
 """`dpsplit calibrate`."""
 
+import select
 import signal
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -15,6 +17,8 @@ from dpsplit.cli.source_options import (
     parse_source_argument,
 )
 from dpsplit.common.errors import DpsplitError, InvalidInputError
+
+_SIGNAL_POLL_INTERVAL_S = 0.2
 
 
 def calibrate_camera(
@@ -67,7 +71,12 @@ def _confirm_preview(path: Path, content: bytes) -> None:
         signal.signal(signal_number, signal.default_int_handler)
     try:
         write_file_atomically(path, content)
-        if not typer.confirm(f"Open {path}. Is everything that the detector must not read covered in red?", err=True):
+        question = f"Open {path}. Is everything that the detector must not read covered in red? [y/N]: "
+        typer.echo(question, nl=False, err=True)
+        # Python runs a handler between bytecodes, so a signal just before a blocking read would wait for the input.
+        while not select.select([sys.stdin], [], [], _SIGNAL_POLL_INTERVAL_S)[0]:
+            pass
+        if sys.stdin.readline().strip().lower() not in ("y", "yes"):
             raise DpsplitError("the preview was not confirmed, so no calibration was written")
     finally:
         path.unlink(missing_ok=True)
