@@ -46,7 +46,15 @@ The third row is the price: after a mass stall the feed loses more than half of 
 
 The last row was a fault. Our first estimate of a hold let the usual offset rise with a time constant of 2 s. That benchmark's slow cameras send 10 frames/s with the timestamps of 15, so they looked held for good. Their releases waited 1 s for the feed and were refused as late, which starts no backoff. A file on a slow board would have met the same. The offset now rises by up to the time between two arrivals, at most 0.1 s, so only a burst keeps its excess.
 
-After that fix, one run on a shared host kept 30,000 of 48,000 offered frames/s on time, with no release unanswered.
+After that fix (164c5ed7), three runs on an idle machine at fixed rates gave the following. The old code did not run beside them, and the capacity search was not repeated.
+
+| Offered frames/s on busy streets | On time | Unanswered |
+| --- | --- | --- |
+| 31,000 | 100, 85, 98% | None |
+| 35,000 | 92, 91, 88% | None |
+| 56,000, with backoff | 30,300; 31,100; 33,000 | None |
+
+So an overload keeps about the whole capacity, but that capacity is no higher than the old one, and may be lower. The old search allowed a worker 100 ms of backlog, where the new one refuses once 12 ms stand, and the control process takes that same core for tens of milliseconds each second. The stall case again had 100% of the others on time, and 15 to 19% of the stalled cameras' releases refused.
 
 ## Not built
 
