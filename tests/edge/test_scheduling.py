@@ -7,6 +7,7 @@ import pytest
 from dpsplit.edge.load import OVERLOAD_WAIT_S
 from dpsplit.protocol.datagrams import FEED_DEADLINE_S, Status
 from tests.edge.test_detection import clock, compute_expected_replies, worker  # noqa: F401
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 FRAME_DURATION_S = 0.001
 
@@ -77,6 +78,18 @@ def test_timely_release_passes_a_backlog_that_would_make_it_late(edge):
     assert [body for _, header, body in edge.replies if header.status == Status.OK] == compute_expected_replies(
         served_sequences
     )
+
+
+@pytest.mark.xfail(reason="bug 1031: the feed loses a backlog that a timely release has passed", raises=OpenBugError)
+def test_passed_backlog_still_enters_the_feed(edge):
+    (client,) = edge.add_clients(1)
+    for sequence in range(1, 61):
+        client.send_release(sequence, remaining_ms=40 * (sequence == 60))
+    edge.serve_queue()
+    statuses = [header.status for header in edge.list_headers(0)]
+    assert len(statuses) == 60
+    with expect_open_bug():
+        assert set(statuses) == {Status.OK}
 
 
 def test_late_releases_are_refused_in_parts_after_the_feed_deadline(edge):
