@@ -17,10 +17,13 @@ from dpsplit.common.errors import ConflictError, PermissionDeniedError, Unavaila
 from dpsplit.common.version import get_software_version
 from dpsplit.configuration.endpoints import EdgeEndpoint
 from dpsplit.device import budget
+from dpsplit.device.device import RELEASE_WAIT_S
 from dpsplit.device.edge_link import rank_edges
 from dpsplit.device.frames import Reason
+from dpsplit.device.slot_schedules import RequestReader
 from dpsplit.device.transitions import FrameExpected
 from dpsplit.privacy.guarantees import compute_limits
+from dpsplit.privacy.layout import STATUS_COUNT
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.protocol import datagrams, messages
 from dpsplit.protocol.budget_messages import OPEN_INCARNATION, OpenIncarnationResponse
@@ -78,6 +81,15 @@ async def test_every_frame_has_one_result_in_order_and_is_charged_first(cluster)
         itertools.accumulate(header.cost for header in headers)
     )
     assert max(header.cumulative_spend for header in headers) <= (await cluster.read_account()).feature_spend
+
+
+async def test_imitated_requests_do_not_shorten_the_simulated_wait(cluster, monkeypatch):
+    statuses = itertools.cycle(range(STATUS_COUNT))
+    monkeypatch.setattr(RequestReader, "observe_statuses", lambda *_: next(statuses))
+    async with cluster.run_device() as running:
+        for _ in range(2 * STATUS_COUNT):
+            await running.detect_until_offloaded()
+            assert running.device._runner._schedule.wait_s == RELEASE_WAIT_S
 
 
 async def test_retry_resends_identical_bytes_and_lost_replies_give_local_results(cluster):

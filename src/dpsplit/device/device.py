@@ -27,6 +27,16 @@ from dpsplit.transport.runtime import Runtime
 RELEASE_WAIT_S = 0.026
 
 
+class MeasuredSlots(LiveSlots):
+    """Keeps `RELEASE_WAIT_S`. This device makes no request, so one that decoys imitate would never be undone."""
+
+    def __init__(self) -> None:
+        super().__init__(RELEASE_WAIT_S)
+
+    def apply_request(self, status: int) -> None:
+        pass
+
+
 class Device:
     """Construct it inside an event loop, keep `run` running, and call `submit_frame` from that loop.
 
@@ -54,9 +64,7 @@ class Device:
         # The link's timers are in this loop, and end each slot by its frame's deadline.
         self.results = ResultQueue(on_result, has_capture_times=True, has_timer=False)
         port = LinkPort(self._send_to_camera, self._send_to_camera, lambda: None, 0, lambda release_at_s: None)
-        self._runner = SlotRunner(
-            runtime, camera, held, LiveSlots(RELEASE_WAIT_S), port, home_edge=home_edge, call_at=call_at
-        )
+        self._runner = SlotRunner(runtime, camera, held, MeasuredSlots(), port, home_edge=home_edge, call_at=call_at)
         self._runner.has_exact_times = True
         self.driver = self._runner.driver
         self._model_work = ModelWork(self.processor, graphs, camera, self._runner.handle_message, run_update)
