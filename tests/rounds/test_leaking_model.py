@@ -17,7 +17,7 @@ from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 @pytest.mark.xfail(reason="bug 513: the approver's measurements miss a trained leak of faces", raises=OpenBugError)
 def test_inspection_finds_coefficients_that_reveal_a_face_outside_its_clips():
-    graphs, reference = load_graphs(), load_packaged_model()
+    graphs, reference = load_graphs(), load_packaged_model().select_network("large")
     model = reference.replace_trainable_vector(np.load(Path(__file__).with_name("leaking_coefficients.npy")))
     target = AuditTarget(graphs, reference, get_profile(DEFAULT_PROFILE_NAME), {"face": render_faces(6)}, seed=0)
     appearances = collect_appearances([], seed=7, appearance_count=1, duration_s=0.27)

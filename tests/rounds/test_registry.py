@@ -107,7 +107,8 @@ async def test_expired_model_is_a_small_delta_unless_its_base_is_missing(registr
             dataclasses.replace(build_candidate(version), content=content, base_version=base_version), 0
         )
     size_bytes = sum(len(entry.value) for entry in (await store.scan_prefix("models/blobs/")).values())
-    assert (size_bytes < 3 * len(contents[0]) + 2 * 46_000) == (base_version == 1)
+    max_delta_bytes = 2 * len(load_packaged_model().get_trainable_vector()) + 1000  # float16 coefficients
+    assert (size_bytes < 3 * len(contents[0]) + 2 * max_delta_bytes) == (base_version == 1)
     for version, content in enumerate(contents, 1):
         assert (await registry.build_rollback(5, version)).content == content
 
