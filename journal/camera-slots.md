@@ -109,3 +109,15 @@ The API missed 5% of its slots in that run. Its detection had 25 ms from the pre
 - The overload control counts only the reader's thread, which is about half of a small-network device's CPU time. Under a quota of a tenth of a core the whole device saturates before enough frames skip, and about 1% are on time. A lower threshold would make eight cameras in phase skip, and one that follows late results would let a slow link pass for a slow CPU again.
 - With two B-frames, a third of the frames leave the decoder after their deadline. They are released and labelled truly, and the log names the setting.
 - Bugs 753 and 815 keep their reconnection halves. Telling a slow clock from a slow link still rests on the median interval.
+
+## The finished path against 2e39289c
+
+Commit 1d99da1d and the released one, alternately, three runs each on an idle machine. The prototype's measurement ran unchanged: H.264 at 15 frames/s, 15 s per round trip, and a clock outside the device.
+
+| Round trip | On time before | On time now | Median before | Median now |
+| --- | --- | --- | --- | --- |
+| 60 ms | 0, 0, 0% | 100, 100, 100% | 177, 180, 180 ms | 99, 95, 98 ms |
+| 90 ms | 0, 0, 0% | 99.1, 100, 100% | 215, 217, 217 ms | 116, 118, 118 ms |
+| 110 ms | 0, 0, 0% | 99.6, 99.1, 100% | 214, 217, 217 ms | 142, 137, 135 ms |
+
+None of the 2,025 new results was late. Beside 110 ms the median is 25 to 32 ms, against a goal of 25. Both processes together took 12.2 to 15.4 ms of CPU per frame, against 14.8 to 18.5, and 400 MiB against 280, which is Numba.

@@ -64,3 +64,7 @@ So an overload keeps about the whole capacity, but that capacity is no higher th
 ## Addresses
 
 Replies follow the newest counter's source. A device could name a victim as its source and get 320 bytes for 160, so each new address gets a random 16-bit token, and a request without it gets at most its own size. The check is per request, so a guess gains one reply in 65,535. A camera with more than about 12 boxes loses one round trip of results after an address change.
+
+## A fault that stopped biting
+
+With sessions packed on few workers, the simulator's `pause_worker` could stop an idle one, and `test_promises_hold_under_partial_failures` then failed, since that fault cost no frame. The test is unchanged. The fault now stops the worker that wakes most often.

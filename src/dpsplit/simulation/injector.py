@@ -169,7 +169,7 @@ class Injector:
         elif (controller := self.controllers.get(key)) is None:
             yield
         elif fault.action is Action.PAUSE_WORKER:
-            with controller.pause_worker():
+            async with controller.pause_worker():
                 yield
         elif fault.cpu_fraction is not None:
             async with controller.limit_cpu(fault.cpu_fraction):

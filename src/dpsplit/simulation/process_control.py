@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import shutil
 import signal
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -17,6 +17,7 @@ from dpsplit.simulation.full_disk import set_disk_state
 _CRASH_RESTART_DELAY_S = 1
 _STOP_TIMEOUT_S = 2
 _CPU_PERIOD_S = 0.2
+_WAKE_UP_SAMPLE_S = 0.1
 
 
 class ProcessController:
@@ -51,14 +52,18 @@ class ProcessController:
             if self._has_had_full_disk and process.process_id is not None:
                 set_disk_state(process.process_id, is_full=bool(self._hold_counts["disk_full"]))
 
-    @contextlib.contextmanager
-    def pause_worker(self) -> Iterator[None]:
-        """Stop the edge's oldest child that has a UDP socket. The edge may replace it meanwhile."""
+    @contextlib.asynccontextmanager
+    async def pause_worker(self) -> AsyncIterator[None]:
+        """Stop the edge's worker that wakes most often, since others may hold no session. The edge may replace it."""
         workers = []
         with contextlib.suppress(psutil.NoSuchProcess):
             if (process := self.process) and process.process_id is not None and process.exit_code is None:
                 children = psutil.Process(process.process_id).children(recursive=True)
-                workers = [child for child in children if child.net_connections("udp")][:1]
+                counts = {
+                    child: child.num_ctx_switches().voluntary for child in children if child.net_connections("udp")
+                }
+                await asyncio.sleep(_WAKE_UP_SAMPLE_S)
+                workers = sorted(counts, key=lambda child: counts[child] - child.num_ctx_switches().voluntary)[:1]
             for worker in workers:
                 worker.suspend()
         try:
