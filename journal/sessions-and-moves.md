@@ -94,3 +94,7 @@ With one RTSP camera behind a shaped link, 95% of the frames reached the feed at
 - A slow host finds its limit by exceeding it. Each probe costs its district a few late seconds, at doubling intervals.
 - An edge that makes 3 to 5% of its replies late is left only by chance, because ties end the trial first.
 - Spare capacity ends at a utilisation of 0.8. A fleet above that leaves a hot edge overloaded.
+
+## A return that came 20 s late
+
+`test_promises_hold_under_partial_failures` failed on another machine, because a fault of edge 0 at 32 s met no device. Its devices had left it at 2.8 s, and refused it for 15 s. The other edge asked them to return 20 s after their *standby* sessions had opened, which is before time 0. On our machine that was at 18 s, just late enough. After a start that is a second slower, the devices refuse the request, and the next one comes 20 s later. In a running fleet, standby sessions are old, so the first request was always wasted. The interval now counts from the promotion. The test is unchanged.

@@ -21,7 +21,7 @@ def build_listing(name, *, spare=0, **fields):
 
 
 def build_placements(*home_edges):
-    return {index: Placement(FPS, home_edge, opened_at_s=0) for index, home_edge in enumerate(home_edges)}
+    return {index: Placement(FPS, home_edge, arrived_at_s=0) for index, home_edge in enumerate(home_edges)}
 
 
 def plan_moves(planner, placements, peers, now_s, *, excess=0):

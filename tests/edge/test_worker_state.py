@@ -1,5 +1,6 @@
 import pytest
 
+from dpsplit.edge.move_planner import Placement
 from dpsplit.edge.worker_messages import WorkerReport
 from dpsplit.edge.worker_state import WorkerState
 from dpsplit.protocol.messages import OpenSessionRequest
@@ -21,3 +22,13 @@ def test_sessions_fill_few_workers_first(is_standby, expected_counts):
         worker.allocate_session_id(f"camera-{index}", OpenSessionRequest(None, "edge-0", CAMERA, is_standby=is_standby))
         session_counts.append([len(worker.device_ids) for worker in workers])
     assert [session_counts[count - 1] for count in (100, 250, 600)] == expected_counts
+
+
+def test_promotion_of_a_standby_is_its_arrival():
+    """An earlier request to return would meet a device that still refuses its home edge."""
+    worker = WorkerState(None, 0)
+    worker.standby_session_ids = {0, 1}
+    worker.placements = {index: Placement(15, "home", arrived_at_s=-100) for index in range(3)}
+    worker.apply_report(WorkerReport(promoted_session_ids=[1, 2, 7]))
+    assert worker.standby_session_ids == {0}
+    assert [placement.arrived_at_s > 0 for placement in worker.placements.values()] == [False, True, False]

@@ -28,7 +28,8 @@ MOVE_TIMEOUT_S = 2.0
 _LISTING_DELAY_S = 2.5
 # A listing shows an edge's load of up to this long before its announcement.
 _MEASUREMENT_DELAY_S = 0.5
-# A device is asked to return to its home edge at most this often, and not earlier after its arrival.
+# A device is asked to return to its home edge at most this often, and not earlier after its arrival. That
+# exceeds the time for which it refuses an edge that has failed it once.
 RETURN_INTERVAL_S = 20.0
 # Devices return at this fraction of their home edge's capacity per `_LISTING_DELAY_S`.
 _MAX_RETURN_FRACTION = 0.2
@@ -54,7 +55,7 @@ class Placement:
 
     fps: float
     home_edge: str
-    opened_at_s: float
+    arrived_at_s: float  # when the session opened, or when it became the device's primary one
     asked_at_s: float = -math.inf  # to move
     target_edge: str = ""
 
@@ -191,7 +192,7 @@ class MovePlanner:
         }
         guests = [item for worker in workers for item in worker.placements.values() if item.home_edge in return_rates]
         for placement in sorted(guests, key=lambda item: item.asked_at_s):
-            is_due = now_s >= max(placement.opened_at_s, placement.asked_at_s) + RETURN_INTERVAL_S
+            is_due = now_s >= max(placement.arrived_at_s, placement.asked_at_s) + RETURN_INTERVAL_S
             if is_due and return_rates[placement.home_edge] > 0:
                 if return_rates[placement.home_edge] >= random.random() * placement.fps:  # unbiased rounding
                     self._request_move(placement, placement.home_edge, now_s)

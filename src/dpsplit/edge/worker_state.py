@@ -100,7 +100,9 @@ class WorkerState:
 
     def apply_report(self, report: WorkerReport) -> None:
         self.report, now_s = report, time.monotonic()
-        self.standby_session_ids.difference_update(report.promoted_session_ids)
+        for session_id in self.standby_session_ids.intersection(report.promoted_session_ids):
+            self.standby_session_ids.remove(session_id)
+            self.placements[session_id].arrived_at_s = now_s
         self._unreached_times_s.extend([now_s] * report.unreached_session_count)
         if report.has_reached_session:
             self._unreached_times_s.clear()
