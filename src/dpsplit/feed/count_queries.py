@@ -5,7 +5,7 @@ import itertools
 import json
 import sqlite3
 from collections.abc import Iterator
-from typing import Any, Literal, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,32 +18,23 @@ from dpsplit.feed.count_tables import RecordReader
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.camera_layout import DIRECTIONS
 from dpsplit.protocol.codec import decode_message, encode_message
-from dpsplit.protocol.control_room_messages import CountSeries, CountsRequest, CountsResponse
+from dpsplit.protocol.control_room_messages import CountsRequest, CountsResponse
 from dpsplit.protocol.count_messages import FLAGS, KIND_MASK, SECONDS_KIND, SERIES_COUNT, ZONE_KIND, ShapeNames
+from dpsplit.protocol.count_sums import Measures, SeriesKey, SeriesSums, build_series, create_measures
 
 MAX_CAMERA_VALUE_COUNT = 5_000_000
 _PAGE_VALUE_COUNT = 400_000
 _PAGE_CAMERA_HOUR_COUNT = 2000
 _TYPICAL_SERIES_COUNT = 16
-_FLAG_TEXTS = np.array(
-    [" ".join(flag for index, flag in enumerate(FLAGS) if bits >> index & 1) for bits in range(1 << len(FLAGS))], object
-)
 
 # The encoded names of a layout's shapes, and the class names, under which some records were counted.
 _Source = tuple[bytes, tuple[str, ...]]
 
 
-class _SeriesKey(NamedTuple):
-    kind: Literal["line", "zone"]
-    name: str
-    class_name: str
-    direction: str | None
-
-
 class _Plan(NamedTuple):
     """How a camera's sources form its rows. The rows of a group exist in the same sources, so share observed time."""
 
-    keys: list[_SeriesKey]  # by row
+    keys: list[SeriesKey]  # by row
     row_groups: list[int]
     group_count: int
     source_rows: list[tuple[list[int], list[int]]]  # by source: its series, and their rows
@@ -72,9 +63,9 @@ def query_counts(connection: sqlite3.Connection, request: CountsRequest) -> Coun
     page = _Page(records, read_class_sets(connection), boundaries)
     for index, device_id in enumerate(device_ids):
         if index == max_device_count or page.count_values() >= _PAGE_VALUE_COUNT:
-            return CountsResponse(list(page.build_series()), device_id)
+            return CountsResponse(list(build_series(page.build_sums())), device_id)
         page.add_camera(device_id, layouts.get(device_id, []), request.shape_name)
-    return CountsResponse(list(page.build_series()), None)
+    return CountsResponse(list(build_series(page.build_sums())), None)
 
 
 def _list_devices(connection: sqlite3.Connection, request: CountsRequest, count: int) -> list[str]:
@@ -99,7 +90,7 @@ def _read_layouts(connection: sqlite3.Connection, device_ids: list[str]) -> dict
 
 @functools.lru_cache(maxsize=1024)
 def _build_plan(sources: tuple[_Source, ...], shape_name: str | None) -> _Plan:
-    members: dict[_SeriesKey, dict[int, list[int]]] = {}  # the series of each row, by the index of its source
+    members: dict[SeriesKey, dict[int, list[int]]] = {}  # the series of each row, by the index of its source
     for source_index, (content, class_names) in enumerate(sources):
         for key, series in _list_series(decode_message(content, ShapeNames), class_names):
             if shape_name is None or normalize_name(shape_name) == normalize_name(key.name):
@@ -123,15 +114,15 @@ def _merge_spellings(names: tuple[str, ...]) -> tuple[str, ...]:
     return normalized_names if len(set(normalized_names)) == len(names) else names
 
 
-def _list_series(names: ShapeNames, class_names: tuple[str, ...]) -> Iterator[tuple[_SeriesKey, int]]:
+def _list_series(names: ShapeNames, class_names: tuple[str, ...]) -> Iterator[tuple[SeriesKey, int]]:
     classes = list(enumerate(map(normalize_name, class_names)))
     names = ShapeNames(_merge_spellings(names.lines), _merge_spellings(names.zones))
     for (line_index, line), (class_index, class_name) in itertools.product(enumerate(names.lines), classes):
         for direction_index, direction in enumerate(DIRECTIONS):
             series = count_messages.get_line_series(line_index, class_index, direction_index)
-            yield _SeriesKey("line", line, class_name, direction), series
+            yield SeriesKey("line", line, class_name, direction), series
     for (zone_index, zone), (class_index, class_name) in itertools.product(enumerate(names.zones), classes):
-        yield _SeriesKey("zone", zone, class_name, None), count_messages.get_zone_series(zone_index, class_index)
+        yield SeriesKey("zone", zone, class_name, None), count_messages.get_zone_series(zone_index, class_index)
 
 
 class _Page:
@@ -150,7 +141,7 @@ class _Page:
         self._source_groups: list[list[int]] = [[] for _ in keys]
         self._series_keys: list[int] = []  # source * SERIES_COUNT + series
         self._series_rows: list[int] = []
-        self._rows: list[tuple[str, _SeriesKey, int]] = []  # with the group
+        self._rows: list[tuple[str, SeriesKey, int]] = []  # with the group
         self._group_count = 0
 
     def count_values(self) -> int:
@@ -181,27 +172,14 @@ class _Page:
         ]
         self._group_count += plan.group_count
 
-    def build_series(self) -> Iterator[CountSeries]:
+    def build_sums(self) -> SeriesSums:
         if not self._rows:
-            return
-        sums, minutes = self._sum_seconds()
-        observed_s, sampled_s, flagged_s, flag_bits = sums
+            return SeriesSums([], [], create_measures(0, len(self._boundaries) - 1))
+        seconds, minutes = self._sum_seconds()
         (totals, peaks), object_seconds = self._sum_rows(minutes)
-        groups = np.array([group for _, _, group in self._rows])
-        is_line = np.array([key.kind == "line" for _, key, _ in self._rows])
-        # A crossing arrives some seconds before its observed time.
-        counts = iter(_list_values(totals[is_line], (observed_s[groups[is_line]] > 0) | (totals[is_line] > 0)))
-        zone_sampled_s = sampled_s[groups[~is_line]]
-        means = (object_seconds[~is_line] / np.maximum(zone_sampled_s, 1)).round(3)
-        zones = zip(*(_list_values(item, zone_sampled_s > 0) for item in (means, peaks[~is_line])), strict=True)
-        observed_lists = observed_s.tolist()
-        flag_lists = {
-            group: (flagged_s[group].tolist(), _FLAG_TEXTS[flag_bits[group]].tolist())
-            for group in flag_bits.any(1).nonzero()[0].tolist()
-        }
-        for device_id, key, group in self._rows:
-            values, max_values = (next(counts), None) if key.kind == "line" else next(zones)
-            yield CountSeries(device_id, *key, observed_lists[group], values, max_values, *flag_lists.get(group, ()))
+        device_ids, keys, groups = map(list, zip(*self._rows, strict=True))
+        totals[[key.kind == "zone" for key in keys]] = 0  # objects summed over frames, which depend on the frame rate
+        return SeriesSums(device_ids, keys, Measures(totals, peaks, object_seconds, *seconds[:, groups]))
 
     def _find_intervals(self, minutes: NDArray[np.integer]) -> NDArray[np.intp]:
         return self._boundaries[1:].searchsorted(minutes, "right")
@@ -254,9 +232,3 @@ class _Page:
         np.add.at(sums[2], cells, np.bitwise_count(seconds[0] & np.bitwise_or.reduce(seconds[1:])).astype(np.int64))
         np.bitwise_or.at(sums[3], cells, (1 << np.arange(len(FLAGS))) @ (seconds[1:-1] != 0))
         return sums.reshape(4, -1, interval_count), minutes
-
-
-def _list_values(values: NDArray[Any], is_observed: NDArray[np.bool_]) -> list[Any]:
-    objects = values.astype(np.object_)
-    objects[~is_observed] = None
-    return objects.tolist()
