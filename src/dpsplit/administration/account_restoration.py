@@ -17,6 +17,7 @@ from dpsplit.configuration.privacy import MAX_FPS, PrivacySettings
 from dpsplit.privacy.profiles import PROFILE_EPSILONS, Profile, get_profile
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.budget_messages import MAX_GRANT_S
+from dpsplit.store.label_records import BUCKET_PREFIX, select_later_bucket
 from dpsplit.store.records import encode_record
 from dpsplit.store.statement_records import list_statements, select_highest_statement
 
@@ -106,6 +107,8 @@ def merge_changes(values: Mapping[str, bytes], changes: Iterable[Change]) -> dic
                 elif actions and change.awaits_confirmation:  # release 0.3 did not log a change of the profile
                     later = _merge_profile(earlier, later, actions[0], profile_actions, repeated_ids)
                 value = encode_record(_merge_accounts(earlier, later, revoked_device_keys))
+            elif key.startswith(BUCKET_PREFIX) and key in merged:
+                value = select_later_bucket(key, merged[key], value)
             if key.startswith(records.MODEL_ACTION_PREFIX) or not key.startswith("models/"):
                 merged[key] = value
     return merged | select_highest_statement(statements)

@@ -13,6 +13,7 @@ from dpsplit.configuration.deployment import Configuration
 from dpsplit.coordinator.registry import VERSION_PREFIX, VersionRecord
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.identity import Role
+from dpsplit.store.label_records import LABEL_ACTION
 from dpsplit.store.records import decode_record
 from dpsplit.store.statement_records import HEADER_KEY, decode_statement
 from dpsplit.transport.credentials import KEY_FILE_NAME
@@ -21,9 +22,10 @@ RESTORE_ACTION = "restore"
 # The largest assumed error between the clocks of the machines that ran `backup`, `restore` and an operator's command.
 CLOCK_MARGIN_S = 60
 _ACCOUNT_ACTIONS = ("enroll", "replace_board", "revoke", "open_budget", "raise_budget")
-# These weaken a guarantee or move servers, so they are repeated only if they are known to have committed. Any other
-# action may have revoked a key or opened a budget that was then spent, which a restore must not forget.
-_CONFIRMED_ONLY_ACTIONS = ("raise_budget", "resume_offloading", "resume_rounds", "publish_servers")
+# These weaken a guarantee, move servers or replace labels, so they are repeated only if they are known to have
+# committed. Any other action may have revoked a key or opened a budget that was then spent, which a restore must not
+# forget.
+_CONFIRMED_ONLY_ACTIONS = ("raise_budget", "resume_offloading", "resume_rounds", "publish_servers", LABEL_ACTION)
 
 
 def decode_actions(

@@ -142,6 +142,11 @@ class OperatorClient:
         entries = await self._read_entries(device_ids)
         return _apply_transition({name: entry for name, entry in entries.items() if entry}, _require_account)
 
+    async def check_enrolled(self, device_ids: Collection[str]) -> None:
+        """Raise InvalidInputError unless all of `device_ids` have an account. No account is decoded."""
+        entries = await self._read_entries(sorted(device_ids))
+        _apply_transition({name: None for name, entry in entries.items() if entry is None}, _require_account)
+
     async def read_statement(self, *, accepts_unverified: bool = False) -> StoredStatement:
         """Bring `runtime.fleet` up to the highest statement of the store and of every server that answers.
 
@@ -238,7 +243,7 @@ class OperatorClient:
 
     async def log_action(self, action: OperatorAction, puts: Mapping[str, bytes] | None = None) -> None:
         """Log an action that changes no account, such as signing a server's certificate, and write `puts` with it."""
-        await self._commit_change(Transaction({}, {**(puts or {}), **build_log_put(action)}))
+        await self.commit_change(Transaction({}, {**(puts or {}), **build_log_put(action)}))
 
     def build_action(self, name: str, reason: str) -> OperatorAction:
         check_reason(reason)
@@ -250,7 +255,7 @@ class OperatorClient:
             reason=reason,
         )
 
-    async def _commit_change(self, transaction: Transaction) -> bool:
+    async def commit_change(self, transaction: Transaction) -> bool:
         """Return whether the comparisons held. They include that the store is the one that this client has read.
 
         A store that awaits its restore takes only log entries, such as that of the operator who is to restore it.
@@ -282,7 +287,7 @@ class OperatorClient:
             if signed is None:
                 return servers
             puts = encode_statement(signed) | build_log_put(action)
-            if await self._commit_change(Transaction({HEADER_KEY: stored.revision}, puts)):
+            if await self.commit_change(Transaction({HEADER_KEY: stored.revision}, puts)):
                 await self.runtime.fleet.adopt_statement(signed)
                 return servers
 
@@ -336,7 +341,7 @@ class OperatorClient:
         while transaction := _build_transaction(entries, transition, action):
             if time.monotonic() > deadline_s:
                 raise ConflictError(f"the accounts of {list(entries)} kept changing for {_CONFLICT_TIMEOUT_S} s")
-            if await self._commit_change(transaction):
+            if await self.commit_change(transaction):
                 return
             entries = await self._read_entries(entries)
             await self._revoke_replaced_keys(entries, transition, action)

@@ -29,14 +29,14 @@ from dpsplit.administration.logged_changes import (
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.configuration.privacy import MAX_FPS
 from dpsplit.protocol.account_messages import OperatorAction, check_reason
-from dpsplit.store.interface import ROLLBACK_KEY
+from dpsplit.store.interface import LABEL_PREFIX, ROLLBACK_KEY
 from dpsplit.store.records import RESTORE_KEY, RestoreMarker, decode_record
 from dpsplit.store.rollback import UPTIME_KEY, Uptime, record_heartbeat
 from dpsplit.store.statement_records import decode_statement
 from dpsplit.transport.runtime import Runtime
 
 _FEED_ACTION_PREFIX = "feed/actions/"
-_REWRITTEN_PREFIXES = (records.ACCOUNT_PREFIX, *records.LOG_PREFIXES, "policy/", "store/", RESTORE_KEY)
+_REWRITTEN_PREFIXES = (records.ACCOUNT_PREFIX, *records.LOG_PREFIXES, "policy/", LABEL_PREFIX, "store/", RESTORE_KEY)
 _OBSOLETE_PREFIX = "answers/"  # release 0.1 let the aggregation helper use the fleet's store
 
 Interval = tuple[float, float]

@@ -33,6 +33,7 @@ if TYPE_CHECKING:
     from dpsplit.accountant.ledger import BudgetPlan
     from dpsplit.administration.operator_client import Enrollment
     from dpsplit.pki.authority import Authority
+    from dpsplit.protocol.labels import Labels
 
 app = CommandGroup("Issue and renew credentials, and open accounts.")
 
@@ -114,7 +115,7 @@ def sign_requests(
     applicants = certificate_requests.read_requests(request_paths, role)
     output_directory.mkdir(parents=True, exist_ok=True)
     if role is Role.DEVICE:
-        devices = select_devices(None if csv_path else list(applicants), csv_path, options)
+        devices = select_devices(None if csv_path else list(applicants), csv_path, options, has_labels=True)
         if missing_ids := sorted(devices.keys() - applicants.keys()):
             raise InvalidInputError(f"{csv_path}: {len(missing_ids)} devices have no request, first {missing_ids[:5]}")
         if ignored_ids := sorted(applicants.keys() - devices.keys()):
@@ -128,11 +129,13 @@ def sign_requests(
         }
         run_with_client(runtime, lambda client: check_authority(client, authority))
         _check_existing_accounts(runtime, devices, plans)
+        labels_by_device = _read_labels(runtime, csv_path)
         if is_replacement:
             _confirm_replacements(runtime, enrollments, is_confirmed=is_confirmed)
         changed_ids = run_with_client(
             runtime, lambda client: client.enroll_devices(enrollments, replace_keys=is_replacement, reason=reason)
         )
+        _set_labels(runtime, labels_by_device, reason)
         if not is_replacement:
             _print_cap(runtime, [enrollments[device_id].plan for device_id in changed_ids])
     elif csv_path or is_replacement or options != BudgetOptions():
@@ -160,6 +163,31 @@ def sign_requests(
     certificate_requests.write_bundles(runtime.configuration, authority, [*applicants.values()], output_directory)
     note = f"bundles are in {output_directory}; next, on each host: dpsplit enroll install NAME.bundle"
     return describe_changes("replaced" if is_replacement else "enrolled", changed_ids, len(applicants), note)
+
+
+def _read_labels(runtime: OperatorRuntime, csv_path: Path | None) -> "dict[str, Labels]":
+    """Return the file's labels, checked before any account is opened. An empty cell removes no label here."""
+    from dpsplit.administration.label_changes import check_label_changes
+    from dpsplit.pki.device_table import read_label_table
+
+    rows = read_label_table(csv_path, has_budget_options=True) if csv_path else {}
+    labels_by_device = {
+        device_id: {key: value for key, value in row.items() if value}
+        for device_id, row in rows.items()
+        if any(row.values())
+    }
+    if labels_by_device:
+        run_with_client(runtime, lambda client: check_label_changes(client, labels_by_device))
+    return labels_by_device
+
+
+def _set_labels(runtime: OperatorRuntime, labels_by_device: "dict[str, Labels]", reason: str) -> None:
+    from dpsplit.administration.label_changes import set_labels
+
+    if labels_by_device:
+        changed_ids = run_with_client(runtime, lambda client: set_labels(client, labels_by_device, reason=reason))
+        keys = sorted(set[str]().union(*labels_by_device.values()))
+        print_note(f"the columns {', '.join(keys)} are labels; they changed for {len(changed_ids):,} devices")
 
 
 def _check_existing_accounts(
@@ -248,10 +276,12 @@ def enroll_devices_locally(
     from dpsplit.accountant.budget_options import build_plans
     from dpsplit.pki.enrollment import enroll_local_devices
 
-    devices = select_devices(device_ids, csv_path, options)
+    devices = select_devices(device_ids, csv_path, options, has_labels=True)
     plans = build_plans(runtime.configuration, devices)
     _check_existing_accounts(runtime, devices, plans)
+    labels_by_device = _read_labels(runtime, csv_path)
     changed_ids = run_calls(runtime, enroll_local_devices(runtime, authority, plans, reason=reason))
+    _set_labels(runtime, labels_by_device, reason)
     _print_cap(runtime, [plans[device_id] for device_id in changed_ids])
     return describe_changes("enrolled", changed_ids, len(plans))
 

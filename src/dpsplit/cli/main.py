@@ -22,6 +22,7 @@ from dpsplit.cli import (
     epsilon,
     evaluate,
     feed,
+    labels,
     models,
     policy,
     privacy_report,
@@ -67,6 +68,7 @@ app.command("status")(status.get_status)
 app.command("devices")(control_room.list_devices)
 app.command("counts")(control_room.print_counts)
 app.add_typer(control_room.lines_app, name="lines")
+app.add_typer(labels.app, name="labels")
 app.command("acknowledge")(control_room.acknowledge_alerts)
 app.command("sign-in")(control_room.create_sign_in_link)
 app.add_typer(feed.app, name="feed")

@@ -25,7 +25,11 @@ ConfigurationOption = Annotated[
 ReasonOption = Annotated[str, typer.Option(help="One line for the log of operator actions.")]
 DevicesArgument = Annotated[list[str] | None, typer.Argument(metavar="[DEVICE]...", show_default=False)]
 CsvOption = Annotated[
-    Path | None, typer.Option("--csv", help="A table with a device_id column, and budget options as further columns.")
+    Path | None,
+    typer.Option(
+        "--csv",
+        help="A table with a device_id column, and budget options. An enrolment takes other columns as labels.",
+    ),
 ]
 ServerNameOption = Annotated[
     str | None, typer.Option(help="The server's name. [default: the one whose credentials are on this machine]")
@@ -125,7 +129,11 @@ def run_with_client(
 
 
 def select_devices(
-    device_ids: list[str] | None, csv_path: Path | None, options: "BudgetOptions | None" = None
+    device_ids: list[str] | None,
+    csv_path: Path | None,
+    options: "BudgetOptions | None" = None,
+    *,
+    has_labels: bool = False,
 ) -> dict[str, "BudgetOptions"]:
     """Return the named devices, or those of the CSV file. A value in the file overrides the one in `options`."""
     from dpsplit.accountant.budget_options import BudgetOptions
@@ -137,5 +145,6 @@ def select_devices(
         raise InvalidInputError("give either names or --csv")
     if csv_path:
         apply_defaults = functools.cache(lambda row: row.apply_defaults(options))
-        return {device_id: apply_defaults(row) for device_id, row in read_device_table(csv_path).items()}
+        rows = read_device_table(csv_path, has_labels=has_labels)
+        return {device_id: apply_defaults(row) for device_id, row in rows.items()}
     return dict.fromkeys(map(check_name, device_ids or ()), options)

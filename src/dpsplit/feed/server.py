@@ -32,6 +32,7 @@ from dpsplit.feed.count_writer import StoredReport
 from dpsplit.feed.crossing_publisher import CrossingPublisher
 from dpsplit.feed.events import CrossingsStored
 from dpsplit.feed.incidents import IncidentLog
+from dpsplit.feed.label_copy import LabelCopy
 from dpsplit.feed.live_frames import LiveFrames
 from dpsplit.feed.liveness_order import LivenessOrder
 from dpsplit.feed.metrics import FleetCollector
@@ -54,6 +55,7 @@ from dpsplit.protocol.feed_messages import (
     ReadFramesResponse,
 )
 from dpsplit.protocol.identity import Identity, Role
+from dpsplit.protocol.labels import READ_LABELS
 from dpsplit.protocol.messages import Empty
 from dpsplit.store.client import connect_store
 from dpsplit.store.interface import Store
@@ -113,6 +115,7 @@ class _FeedService:
         # For how long accountants have read the store since this service's read number `_setup_read_count`.
         self._store_outage_s, self._setup_read_count = 0.0, 0
         self._tokens = operators.OperatorTokens(runtime, store, clock)
+        self._labels = LabelCopy(store, runtime.data_directory)
         self._live_frames = LiveFrames()
         self._setups = SetupFollower(store, thread, runtime.name)
         self._moved_ids = self._table.list_moved_devices()
@@ -150,6 +153,7 @@ class _FeedService:
             messages.CHANGE_CAMERAS: self._change_cameras,
             messages.GET_SETUP_REVISIONS: lambda _, device_ids: camera_setups.read_revisions(self._store, device_ids),
             messages.GET_LAYOUTS: self._get_layouts,
+            READ_LABELS: self._labels.read_labels,
             messages.ISSUE_TOKEN: self._tokens.issue_token,
             messages.SIGN_IN: self._tokens.sign_in,
             messages.CHECK_TOKEN: self._tokens.check_token,
@@ -168,6 +172,7 @@ class _FeedService:
                 self._catch_up.recover_grants(),
                 self._follow_accounts(),
                 self._setups.run_forever(),
+                self._labels.run_forever(),
                 self._camera_copies.run_forever(),
                 self._watch_servers(),
             )

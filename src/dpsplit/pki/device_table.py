@@ -1,5 +1,6 @@
-"""Reads a CSV file of devices, as a spreadsheet saves it."""
+"""Reads a CSV file of devices, with their budget options and labels, as a spreadsheet saves it."""
 
+import contextlib
 import csv
 import difflib
 import functools
@@ -7,21 +8,24 @@ import io
 import itertools
 import logging
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
+from typing import NamedTuple, TypeVar
 
 from dpsplit.accountant.budget_options import FEATURE_RHO_MESSAGE, BudgetOptions, parse_budget_options
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import read_bounded_file
+from dpsplit.common.spreadsheets import escape_cell, unescape_cell
 from dpsplit.pki.enrollment import check_name
+from dpsplit.protocol import labels
+from dpsplit.protocol.labels import DEVICE_KEY, Labels
 
 MAX_FILE_BYTES = 64 * 2**20
 MAX_LINE_COUNT = 2**20  # as in a spreadsheet
 MAX_LINE_LENGTH = 2**16
 _MAX_COLUMN_COUNT = 1000
 _MAX_PLAN_COUNT = 50_000  # each distinct frame rate costs a search for its limits
-_ID_COLUMN = "device_id"
-_COLUMNS = (_ID_COLUMN, *BudgetOptions.model_fields)
+_BUDGET_COLUMNS = tuple(BudgetOptions.model_fields)
 _SYNONYM_PREFIXES = {
     "fps": ("framerate", "framess", "framespers"),
     "hours_per_day": ("hday", "hrday", "hourday", "hoursday", "hrs"),
@@ -35,68 +39,140 @@ _NON_DEVICE_PATTERN = re.compile(
     re.IGNORECASE,
 )
 
+ValueT = TypeVar("ValueT")
+
 _logger = logging.getLogger(__name__)
 
 
-def read_device_table(path: Path) -> dict[str, BudgetOptions]:
-    """Return each row's options by device. Other columns are ignored, unless one looks like a misspelled option."""
+class _Table(NamedTuple):
+    header: list[str]
+    rows: Iterator[tuple[int, list[str]]]  # each with its number in the file
+    delimiter: str
+
+
+def read_device_table(path: Path, *, has_labels: bool = False) -> dict[str, BudgetOptions]:
+    """Return each row's options by device. A column that looks like a misspelled option is an error.
+
+    Other columns are named as ignored, unless the caller reads them as labels and sets `has_labels`.
+    """
+    with _open_table(path) as table:
+        _check_budget_columns(table.header)
+        other_columns = [name for name in dict.fromkeys(table.header) if name not in ("", DEVICE_KEY, *_BUDGET_COLUMNS)]
+        if other_columns and not has_labels:
+            _logger.warning("these columns of the table are ignored: %s", ", ".join(map(repr, other_columns)))
+        columns = [name for name in _BUDGET_COLUMNS if name in table.header]
+
+        @functools.cache
+        def parse_options(*cells: str) -> BudgetOptions:
+            if parse_options.cache_info().currsize >= _MAX_PLAN_COUNT:
+                raise InvalidInputError(f"more than {_MAX_PLAN_COUNT} rows have distinct budget values; split the file")
+            pairs = zip(columns, cells, strict=True)
+            values = {name: _normalize_value(name, cell, table.delimiter) for name, cell in pairs if cell}
+            return parse_budget_options(*map(values.get, _BUDGET_COLUMNS))
+
+        return _parse_rows(table, columns, parse_options, allows_unnamed_columns=True)
+
+
+def read_label_table(path: Path, *, has_budget_options: bool = False) -> dict[str, Labels]:
+    """Return each row's labels by device, with an empty value for an empty cell.
+
+    With `has_budget_options`, the columns of those options are no labels, and the file need not have any.
+    """
+    with _open_table(path) as table:
+        excluded_columns = ("", DEVICE_KEY, *(_BUDGET_COLUMNS if has_budget_options else ()))
+        keys = [labels.check_key(name) for name in table.header if name not in excluded_columns]
+        if len(keys) > labels.MAX_LABEL_COUNT:
+            raise InvalidInputError(f"the header has {len(keys)} labels; the limit is {labels.MAX_LABEL_COUNT}")
+        if not (keys or has_budget_options):
+            raise InvalidInputError(f"the header has no column besides {DEVICE_KEY}")
+
+        @functools.lru_cache(maxsize=2**16)
+        def parse_value(key: str, cell: str) -> str:
+            return labels.normalize_value(key, unescape_cell(cell))
+
+        def parse_labels(*cells: str) -> Labels:
+            return dict(zip(keys, map(parse_value, keys, cells), strict=True))
+
+        return _parse_rows(table, keys, parse_labels, allows_unnamed_columns=has_budget_options)
+
+
+def format_label_table(keys: Sequence[str], labels_by_device: Mapping[str, Labels]) -> bytes:
+    """Return the file that `read_label_table` reads. Its byte order mark makes spreadsheets read it as UTF-8."""
+    file = io.StringIO()
+    writer = csv.writer(file)
+    writer.writerow([DEVICE_KEY, *map(escape_cell, keys)])
+    writer.writerows(
+        [device_id, *[escape_cell(device_labels.get(key, "")) for key in keys]]
+        for device_id, device_labels in labels_by_device.items()
+    )
+    return file.getvalue().encode("utf-8-sig")
+
+
+@contextlib.contextmanager
+def _open_table(path: Path) -> Iterator[_Table]:
+    """Every error, also one that the caller raises, gets the file's name."""
     try:
         content = read_bounded_file(path, MAX_FILE_BYTES)
         if max(content.count(b"\n"), content.count(b"\r")) > MAX_LINE_COUNT:
             raise InvalidInputError(f"the file has more than {MAX_LINE_COUNT} lines")
         if max(map(len, content.splitlines()), default=0) > MAX_LINE_LENGTH:
             raise InvalidInputError(f"a line has more than {MAX_LINE_LENGTH} bytes")
-        # Every value that is read must be ASCII, so replacement characters can pass only in ignored columns.
-        devices = _parse_table(content.decode("utf-8-sig", errors="replace"))
+        # Every value that is read refuses a replacement character, so one can pass only in an ignored column.
+        table = _find_header(content.decode("utf-8-sig", errors="replace"))
+        if (column_count := len(set(table.header) - {""})) > _MAX_COLUMN_COUNT:
+            raise InvalidInputError(f"the header has {column_count} columns; the limit is {_MAX_COLUMN_COUNT}")
+        yield table
     except (OSError, ValueError, csv.Error, InvalidInputError) as error:
         raise InvalidInputError(f"{path}: {error}") from error
-    if not devices:
-        raise InvalidInputError(f"{path}: no device follows the header row")
-    return devices
 
 
-def _parse_table(text: str) -> dict[str, BudgetOptions]:
-    header, rows, delimiter = _find_header(text)
-    _check_header(header)
-    devices: dict[str, BudgetOptions] = {}
-    indexes = [header.index(name) if name in header else None for name in _COLUMNS]
-
-    @functools.cache
-    def parse_options(*cells: str) -> BudgetOptions:
-        if parse_options.cache_info().currsize >= _MAX_PLAN_COUNT:
-            raise InvalidInputError(f"more than {_MAX_PLAN_COUNT} rows have distinct budget values; split the file")
-        pairs = zip(_COLUMNS[1:], cells, strict=True)
-        return parse_budget_options(
-            *(_normalize_value(name, cell, delimiter) if cell else None for name, cell in pairs)
-        )
-
-    for row_number, row in rows:
-        device_id, *cells = (row[index].strip() if index is not None and index < len(row) else "" for index in indexes)
+def _parse_rows(
+    table: _Table, columns: Sequence[str], parse_cells: Callable[..., ValueT], *, allows_unnamed_columns: bool
+) -> dict[str, ValueT]:
+    """Return, by device, the result of `parse_cells` for its cells of `columns`."""
+    header = table.header
+    for column in (DEVICE_KEY, *columns):
+        if header.count(column) > 1:
+            raise InvalidInputError(f"the column {column} appears twice")
+    indexes = [header.index(name) for name in (DEVICE_KEY, *columns)]
+    # The first column of a data frame's export numbers the rows, and has no name.
+    unnamed_indexes = [index for index, name in enumerate(header) if index and not (name or allows_unnamed_columns)]
+    devices: dict[str, ValueT] = {}
+    for row_number, row in table.rows:
+        row += [""] * (len(header) - len(row))
+        device_id, *cells = [row[index].strip() for index in indexes]
+        device_id = unescape_cell(device_id)
         try:
             if "".join(row[len(header) :]).strip():
                 raise InvalidInputError(f"{len(row)} values for {len(header)} columns")
+            for index in unnamed_indexes:
+                if row[index].strip():
+                    raise InvalidInputError(f"{row[index][:80]!r} is in a column without a name")
             if not (device_id or any(cells)):
                 continue
             if _NON_DEVICE_PATTERN.fullmatch(device_id.rstrip(":")):
                 raise InvalidInputError(f"{device_id!r} starts a summary or header row, not a device; delete the row")
             if check_name(device_id) in devices:
                 raise InvalidInputError(f"device {device_id} is listed twice")
-            devices[device_id] = parse_options(*cells)
+            devices[device_id] = parse_cells(*cells)
         except InvalidInputError as error:
             raise InvalidInputError(f"row {row_number}: {error}") from error
+    if not devices:
+        raise InvalidInputError("no device follows the header row")
     return devices
 
 
-def _find_header(text: str) -> tuple[list[str], Iterator[tuple[int, list[str]]], str]:
+def _find_header(text: str) -> _Table:
     for delimiter in _DELIMITERS:
         for row_count, row in itertools.islice(_read_rows(text, delimiter, is_strict=False), _MAX_TITLE_ROW_COUNT):
             if len(row) > MAX_LINE_LENGTH:  # quoted line breaks let a row span lines
                 raise InvalidInputError(f"row {row_count} has {len(row)} values")
-            header = [re.sub(r"[\s_-]+", "_", cell.strip().lower()).replace("deviceid", _ID_COLUMN) for cell in row]
-            if _ID_COLUMN in header:
+            header = [labels.normalize_key(unescape_cell(cell)) for cell in row]
+            if DEVICE_KEY in header:
                 # In a lenient pass, an unclosed quote would join the following rows into one cell.
-                return header, itertools.islice(_read_rows(text, delimiter, is_strict=True), row_count, None), delimiter
-    raise InvalidInputError(f"no header row has a {_ID_COLUMN} column; the file must be CSV in UTF-8")
+                rows = itertools.islice(_read_rows(text, delimiter, is_strict=True), row_count, None)
+                return _Table(header, rows, delimiter)
+    raise InvalidInputError(f"no header row has a {DEVICE_KEY} column; the file must be CSV in UTF-8")
 
 
 def _read_rows(text: str, delimiter: str, *, is_strict: bool) -> Iterator[tuple[int, list[str]]]:
@@ -104,16 +180,11 @@ def _read_rows(text: str, delimiter: str, *, is_strict: bool) -> Iterator[tuple[
     return enumerate(csv.reader(file, delimiter=delimiter, skipinitialspace=True, strict=is_strict), 1)
 
 
-def _check_header(header: list[str]) -> None:
-    """A budget cannot be lowered later, so a column that is meant to set one must not be ignored."""
-    columns = [column for column in dict.fromkeys(header) if column]
-    if len(columns) > _MAX_COLUMN_COUNT:
-        raise InvalidInputError(f"the header has {len(columns)} columns; the limit is {_MAX_COLUMN_COUNT}")
-    missing_columns = [name for name in _COLUMNS if name not in header]
-    for column in columns:
-        if column in _COLUMNS:
-            if header.count(column) > 1:
-                raise InvalidInputError(f"the column {column} appears twice")
+def _check_budget_columns(header: list[str]) -> None:
+    """A budget cannot be lowered later, so a column that is meant to set one must not be taken for another."""
+    missing_columns = [name for name in _BUDGET_COLUMNS if name not in header]
+    for column in dict.fromkeys(header):
+        if column in ("", DEVICE_KEY, *_BUDGET_COLUMNS):
             continue
         if column == "feature_rho":
             raise InvalidInputError(f"column {column}: {FEATURE_RHO_MESSAGE}")
@@ -122,8 +193,6 @@ def _check_header(header: list[str]) -> None:
         ]
         if matches:
             raise InvalidInputError(f"unknown column {column!r}; rename it to {matches[0]}, or remove it")
-    if ignored_columns := [column for column in columns if column not in _COLUMNS]:
-        _logger.warning("these columns of the table are ignored: %s", ", ".join(map(repr, ignored_columns)))
 
 
 def _resembles_column(column: str, name: str) -> bool:

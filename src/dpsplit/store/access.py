@@ -3,6 +3,7 @@
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
 from dpsplit.protocol.identity import Role
 from dpsplit.store.interface import (
+    LABEL_PREFIX,
     LATEST_VERSION_KEY,
     MAX_TRANSACTION_KEY_COUNT,
     MAX_VALUE_BYTES,
@@ -27,6 +28,7 @@ READ_PREFIXES = {
     **WRITE_PREFIXES,
     Role.ACCOUNTANT: ("accounts/", "policy/", LATEST_VERSION_KEY, SERVING_VERSION_KEY, ROUND_KEY),
     Role.COORDINATOR: ("rounds/", "models/", "accounts/"),
+    Role.FEED: ("feed/", LABEL_PREFIX),
 }
 
 

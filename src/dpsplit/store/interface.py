@@ -18,6 +18,8 @@ MODEL_BLOB_PREFIX = "models/blobs/"
 ROUND_KEY = "rounds/current"
 # Holds the number of the first version after a restore. A device may have seen any lower one, so it waits for this one.
 MIN_VERSION_KEY = "policy/min_version"
+# Holds the cameras' labels, as `label_records.py` describes.
+LABEL_PREFIX = "labels/"
 # Absent only while a restore is incomplete. A store without this key serves operators only.
 COMPLETE_KEY = "store/complete"
 # Holds the evidence that the store lacks acknowledged writes. A store with this key serves operators only.
