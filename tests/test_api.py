@@ -61,6 +61,22 @@ def test_slow_caller_is_not_charged_for_the_ticks_between_its_calls():
     assert differences[:3].max() > 1 and np.median(differences[-9:]) == 1
 
 
+def test_result_that_returns_after_the_deadline_is_local():
+    image, sources = np.zeros((360, 640, 3), np.uint8), []
+
+    class StalledDetector(Detector):
+        def _convert_result(self, result):
+            sources.append(result.source)
+            time.sleep(0.15 * (result.source == "offloaded"))
+            return super()._convert_result(result)
+
+    with StalledDetector(CALIBRATION) as detector:
+        while "offloaded" not in sources and len(sources) < 300:
+            result = detector.detect_frame(image)
+    assert sources[-1] == "offloaded"
+    assert (result.source, result.reason) == ("local", "timeout") and result.latency_ms > 150
+
+
 def test_spending_limits_count_in_the_given_timestamps():
     image, timestamps_s = np.zeros((360, 640, 3), np.uint8), [index / 1e6 for index in range(15)]
     with Detector(CALIBRATION) as detector:

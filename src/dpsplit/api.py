@@ -19,7 +19,7 @@ from dpsplit.detector.images import PlanarImage
 from dpsplit.device.camera_device import CameraDevice
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
 from dpsplit.device.link_connection import LinkConnection, run_with_link
-from dpsplit.device.results import Box, FrameResult, ResultFormat
+from dpsplit.device.results import Box, FrameResult, ResultFormat, finalize_result
 from dpsplit.launcher.device_runtime import open_device_runtime
 from dpsplit.privacy.profiles import ProfileName
 
@@ -96,7 +96,7 @@ class Detector:
             self._calibrated.set_result(calibration)
         self._has_runtime: concurrent.futures.Future[None] = concurrent.futures.Future()
         self._stopped: concurrent.futures.Future[None] = concurrent.futures.Future()
-        self._result: concurrent.futures.Future[FrameResult] = concurrent.futures.Future()
+        self._result: concurrent.futures.Future[DetectionResult] = concurrent.futures.Future()
         self._lock = threading.Lock()
         self._frame_index = -1
         self._timestamp_s: float | None = None  # of the previous call
@@ -160,7 +160,8 @@ class Detector:
             )
             self._result = concurrent.futures.Future()
             self._device.submit_frame(frame)
-            return self._wait_for_result(self._result)
+            result = self._wait_for_result(self._result)
+            return finalize_result(self._convert_result(result), result.captured_at_s)
 
     def _check_timestamp(self, timestamp_s: float | None) -> None:
         if self._frame_index >= 0 and (timestamp_s is None) != (self._timestamp_s is None):
@@ -209,7 +210,7 @@ class Detector:
 
     def _set_result(self, result: DetectionResult) -> None:
         if result.frame_index == self._frame_index:  # otherwise its call has been interrupted
-            self._result.set_result(self._convert_result(result))
+            self._result.set_result(result)
 
     def _convert_result(self, result: DetectionResult) -> FrameResult:
         offset_s = time.time() - time.monotonic() if self._timestamp_s is None else 0

@@ -6,6 +6,7 @@ import resource
 import select
 import stat
 import subprocess
+import types
 
 import av
 import numpy as np
@@ -20,7 +21,7 @@ from dpsplit.detector.replies import Reply
 from dpsplit.device.annotated_video import compute_class_color, draw_result, open_video_writer
 from dpsplit.device.frames import DetectionResult
 from dpsplit.device.result_files import LineFile
-from dpsplit.device.results import ResultFormat
+from dpsplit.device.results import Box, FrameResult, ResultFormat
 from tests.support.command import COMMAND
 from tests.support.replies import encode_reply
 from tests.support.video import write_test_pattern
@@ -43,6 +44,24 @@ def test_named_pipe_keeps_its_mode(tmp_path):
     path.chmod(0o660)
     with os.fdopen(os.open(path, os.O_RDONLY | os.O_NONBLOCK)), contextlib.closing(LineFile(path, is_service=True)):
         assert stat.S_IMODE(path.stat().st_mode) == 0o660
+
+
+@pytest.mark.parametrize(
+    ("times_s", "expected_source"),
+    [([0.1, 0.148], "offloaded"), ([0.149, 0.149], "local"), ([0.1, 0.149, 0.149, 0.149], "local")],
+    ids=["on time", "late before its encoding", "late after its encoding"],
+)
+def test_label_of_a_live_result_is_decided_at_its_write(tmp_path, monkeypatch, times_s, expected_source):
+    clock = types.SimpleNamespace(monotonic=iter(times_s).__next__)
+    for module_name in ("results", "result_files"):
+        monkeypatch.setattr(f"dpsplit.device.{module_name}.time", clock)
+    fields = {"device_id": "camera", "frame_index": 0, "timestamp": 0, "model_version": 1, "latency_ms": 90}
+    result = FrameResult(**fields, source="offloaded", reason=None, boxes=(Box("cyclist", 1, 0, 0, 1, 1, 7),))
+    with contextlib.closing(LineFile(path := tmp_path / "results.jsonl", is_service=False)) as file:
+        assert file.write_live_result(result, 0).source == expected_source
+    line = json.loads(path.read_text())
+    assert line["source"] == expected_source
+    assert ("track_id" in line["boxes"][0]) == (line["reason"] is None) == (expected_source == "offloaded")
 
 
 def write_lines_around_a_new_reader(path):

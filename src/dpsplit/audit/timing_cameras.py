@@ -88,7 +88,7 @@ class _LiveJob(_FileJob):
                         time.time(),
                         schedule.source_time_s,
                         pictures.build_picture(frame, 1),
-                        arrived_at_s=start_s + time_s,
+                        captured_at_s=start_s + time_s,
                         assignment=schedule.assignment,
                     )
                 idle_s = max(0, start_s + (index + 1) / self.properties.fps - time.monotonic())

@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import math
 import threading
 import time
 from collections.abc import Iterator
@@ -60,6 +61,8 @@ def _schedule_frames(
         schedule.add_idle_time(live.idle_s)
         frame_index = schedule.admit_frame(live.time_s, time.monotonic(), arrived_at_s=live.arrived_at_s)
         if frame_index is not None:
+            # The kernel gives a frame that has waited in the socket the arrival time of later data.
+            due_at_s = math.inf if live.is_reordered else schedule.source_time_s + schedule.assignment.offset_s
             yield SourceFrame(
                 frame_index,
                 time.time(),
@@ -67,7 +70,7 @@ def _schedule_frames(
                 live.picture,
                 is_repeated=is_repeated,
                 fps=schedule.fps,
-                arrived_at_s=live.arrived_at_s,
+                captured_at_s=min(live.arrived_at_s, due_at_s),
                 assignment=schedule.assignment._replace(is_reordered=live.is_reordered),
             )
 

@@ -66,7 +66,7 @@ class SourceFrame(NamedTuple):
     picture: Picture
     is_repeated: bool = False  # an earlier connection or segment has delivered it; this derives from pixels
     fps: float = 0  # the present rate of a live source's schedule
-    arrived_at_s: float = math.inf  # of a live frame's first byte, on `time.monotonic`
+    captured_at_s: float = math.inf  # on `time.monotonic`, when a live frame's first byte arrived or was due
     assignment: SlotAssignment | None = None  # of a live frame
 
     @property

@@ -106,9 +106,12 @@ class CameraDevice:
             )
         self._processor = FrameProcessor(detector, log_prefix, selector)
         self._model_work = ModelWork(self._processor, graphs, camera, lambda message: self._send_message(message))
+        self._call_lead_s = min(max(_MIN_CALL_LEAD_S, self._work_s), _MAX_CALL_LEAD_S)
+        self._hold_time_s = self._call_lead_s / 4 if camera.awaits_results else 0
         self._results = ResultQueue(
             self._deliver_result,
             has_capture_times=is_live or (camera.awaits_results and not camera.is_recording),
+            hold_time_s=self._hold_time_s,
             on_late_release=on_late_release,
         )
         self._problems = ProblemLog(_logger)
@@ -125,7 +128,6 @@ class CameraDevice:
         self._file_position = 0
         self._frame_permits = threading.Semaphore(0)
         # Of the Python interface:
-        self._call_lead_s = min(max(_MIN_CALL_LEAD_S, self._work_s), _MAX_CALL_LEAD_S)
         self._calls = CallPacer(1 / camera.view.fps, self._call_lead_s)
         self._slot_capture_s = self._message_at_s = self._result_at_s = -math.inf
 
@@ -254,7 +256,7 @@ class CameraDevice:
             return
         # The time of the caller's next frame must not show how long these boxes took.
         self._result_at_s = max(self._message_at_s, self._results.expired_at_s)
-        delay_s = self._result_at_s + self._call_lead_s / 4 - time.monotonic()
+        delay_s = self._result_at_s + self._hold_time_s - time.monotonic()
         self._loop.call_later(delay_s, functools.partial(self._on_result, result))
 
     def _handle_message(self, message: object) -> None:

@@ -117,3 +117,4 @@ class DetectionResult(NamedTuple):
     incarnation: int = 0
     class_names: tuple[str, ...] = ()
     cost: int = 0  # of the frame's release
+    captured_at_s: float = 0.0  # on `time.monotonic`; `latency_ms` counts from it

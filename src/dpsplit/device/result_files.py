@@ -3,9 +3,11 @@
 import contextlib
 import io
 import logging
+import math
 import os
 import select
 import threading
+import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -15,7 +17,7 @@ import msgspec
 from dpsplit.common.errors import DpsplitError
 from dpsplit.device.frames import DetectionResult
 from dpsplit.device.problem_log import ProblemLog
-from dpsplit.device.results import Box, FrameResult, ResultFormat
+from dpsplit.device.results import HANDOVER_TIMEOUT_S, Box, FrameResult, ResultFormat, finalize_result
 from dpsplit.device.transitions import DeliverResult
 from dpsplit.privacy.accounting import convert_cost_to_epsilon
 from dpsplit.protocol.feed_messages import FeedBox, FeedTrack, TrackedFrame
@@ -52,13 +54,22 @@ class LineFile:
         self._lock, self._is_closed = threading.Lock(), False
         self._write_content(b"")
 
-    def write_line(self, fields: dict[str, Any]) -> None:
+    def write_line(self, fields: dict[str, Any], expires_at_s: float = math.inf) -> bool:
+        """Return False, and write nothing, if the line cannot begin by `expires_at_s`."""
+        content = msgspec.json.format(msgspec.json.encode(fields), indent=0) + b"\n"
         with self._lock:
-            if not self._is_closed:
-                self._write_content(msgspec.json.format(msgspec.json.encode(fields), indent=0) + b"\n")
+            return self._is_closed or self._write_content(content, expires_at_s)
 
-    def write_result(self, result: FrameResult) -> None:
-        self.write_line(vars(result) | {"boxes": [*map(_format_box, result.boxes)]})
+    def write_result(self, result: FrameResult, expires_at_s: float = math.inf) -> bool:
+        return self.write_line(vars(result) | {"boxes": [*map(_format_box, result.boxes)]}, expires_at_s)
+
+    def write_live_result(self, result: FrameResult, captured_at_s: float) -> FrameResult:
+        """Return the result as written. It is local if its encoding or a full pipe has taken it past the deadline."""
+        while True:
+            result = finalize_result(result, captured_at_s)
+            timeout_s = HANDOVER_TIMEOUT_S if result.source == "offloaded" else math.inf
+            if self.write_result(result, captured_at_s + timeout_s):
+                return result
 
     def close(self) -> None:
         """Also end another thread's wait for the reader of a pipe."""
@@ -67,11 +78,13 @@ class LineFile:
             if self._file is not None:
                 self._file.close()
 
-    def _write_content(self, content: bytes) -> None:
+    def _write_content(self, content: bytes, expires_at_s: float = math.inf) -> bool:
         written_bytes = 0
         try:
             self._file = self._file or self._open_file()
             while written_bytes < len(content) and not self._is_closed:
+                if not written_bytes and time.monotonic() > expires_at_s:
+                    return False
                 if not (size_bytes := self._file.write(content[written_bytes:]) or 0):
                     (poller := select.poll()).register(self._file, select.POLLOUT)
                     poller.poll(1000 * _POLL_INTERVAL_S)
@@ -83,6 +96,7 @@ class LineFile:
             if not self._is_service:
                 raise DpsplitError(f"{self._path}: {error.strerror}") from error
             self._problems.log_problem(f"{self._path}: {error.strerror}; detection continues without this output")
+        return True
 
     def _open_file(self) -> io.FileIO:
         create_private_file(self._path)

@@ -47,6 +47,7 @@ class ResultQueue:
     """Without `has_capture_times`, as for a recording, a frame's deadline counts from its slot, and has no timer.
 
     `on_late_release` takes the index of a frame whose result has preceded its slot, and that slot's outcome.
+    `on_result` may hold a result for `hold_time_s`, so a local one starts that much earlier.
     """
 
     def __init__(
@@ -55,11 +56,13 @@ class ResultQueue:
         *,
         has_capture_times: bool,
         has_timer: bool = True,
+        hold_time_s: float = 0.0,
         on_late_release: Callable[[int, DeliverResult], None] | None = None,
         get_time_s: Callable[[], float] = time.monotonic,
         call_at: CallAt = _call_at,
     ) -> None:
         self._on_result = on_result
+        self._hold_time_s = hold_time_s
         self._on_late_release = on_late_release
         self._get_time_s = get_time_s
         self._call_at = call_at
@@ -83,7 +86,7 @@ class ResultQueue:
     @property
     def timeout_s(self) -> float:
         """From a capture to its local result, unless a reply comes first."""
-        return DEADLINE_MS / 1000 - _OUTPUT_TIME_S - self._advance_s
+        return DEADLINE_MS / 1000 - _OUTPUT_TIME_S - self._hold_time_s - self._advance_s
 
     def add_frame(self, processed: ProcessedFrame, *, has_slot: bool = True) -> None:
         pending = _PendingFrame(processed, processed.frame.captured_at_s if self._has_capture_times else math.inf)
@@ -210,5 +213,6 @@ class ResultQueue:
             incarnation=outcome.incarnation,
             class_names=processed.model.class_names,
             cost=outcome.cost,
+            captured_at_s=pending.captured_at_s,
         )
         return discard_reply(result) if reply is not None and latency_ms > DEADLINE_MS else result

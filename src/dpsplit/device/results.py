@@ -1,6 +1,7 @@
 """A frame's result as users see it: named classes, and boxes in source pixels."""
 
 import dataclasses
+import time
 from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
@@ -8,6 +9,10 @@ from dpsplit.detector.boxes import NO_TRACK
 from dpsplit.detector.frames import Boxes, Letterbox
 from dpsplit.detector.replies import TRACK_ID_MODULUS, list_track_ids
 from dpsplit.device.frames import DetectionResult, Reason
+from dpsplit.protocol.datagrams import DEADLINE_MS
+
+# From a capture to the last time at which an offloaded result is handed over. The rest is for its reader.
+HANDOVER_TIMEOUT_S = DEADLINE_MS / 1000 - 0.0015
 
 
 class Box(NamedTuple):
@@ -41,6 +46,15 @@ def discard_reply(result: DetectionResult) -> DetectionResult:
     boxes = result.boxes.copy()
     boxes[:, -1] = NO_TRACK
     return result._replace(source="local", reason=Reason.TIMEOUT, boxes=boxes, reply=None)
+
+
+def finalize_result(result: FrameResult, captured_at_s: float) -> FrameResult:
+    """Return `result` with its latency and label at this moment. Call this as the last step before the user gets it."""
+    latency_s = max(time.monotonic() - captured_at_s, 0)
+    if result.source == "offloaded" and latency_s > HANDOVER_TIMEOUT_S:
+        boxes = tuple(box._replace(track_id=None) for box in result.boxes)
+        result = dataclasses.replace(result, source="local", reason=Reason.TIMEOUT, boxes=boxes)
+    return dataclasses.replace(result, latency_ms=round(1000 * latency_s, 2))
 
 
 @dataclasses.dataclass(frozen=True)

@@ -29,14 +29,12 @@ from dpsplit.device.problem_log import ProblemLog
 from dpsplit.device.result_files import FeedLines, LineFile
 from dpsplit.device.results import ResultFormat, discard_reply
 from dpsplit.device.transitions import DeliverResult
-from dpsplit.protocol.datagrams import DEADLINE_MS
 from dpsplit.protocol.feed_messages import TrackedFrame
 from dpsplit.transport.runtime import Runtime
 
 _HISTORY_FILE_NAMES = {"rtsp": "frame-history-1.bin", "file": "keyframe-history-1.bin"}  # with the format's version
 _MAX_OUTPUT_BACKLOG = 4096
 _STOP_WRITE_TIMEOUT_S = 5
-_WRITE_TIME_MS = 0.5  # from a result's label to its line in the output
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 
 _logger = logging.getLogger(__name__)
@@ -284,7 +282,7 @@ class VideoPipeline:
             Frame(
                 frame.frame_index,
                 frame.source_time_s,
-                min(frame.arrived_at_s, time.monotonic()),
+                min(frame.captured_at_s, time.monotonic()),
                 frame.picture.to_planar_image(),
                 is_repeated=frame.is_repeated,
                 assignment=frame.assignment,
@@ -293,9 +291,8 @@ class VideoPipeline:
 
     def _queue_result(self, result: DetectionResult) -> None:
         timestamp_s, image = self._awaited_frames.popleft()
-        captured_at_s = time.monotonic() - result.latency_ms / 1000
         has_lines = self._result_lines or self._feed_lines
-        if not (has_lines and self._queue_write(lambda: self._write_result(result, timestamp_s, captured_at_s))):
+        if not (has_lines and self._queue_write(lambda: self._write_result(result, timestamp_s))):
             self._on_result(result)
         if self._annotate_frame:
             self._annotate_frame(result, image)
@@ -315,17 +312,16 @@ class VideoPipeline:
         self._writes.append(self._writer.submit(write))
         return True
 
-    def _write_result(self, result: DetectionResult, timestamp_s: float, captured_at_s: float) -> None:
+    def _write_result(self, result: DetectionResult, timestamp_s: float) -> None:
         """A live frame's latency includes the wait for this thread, so its label can still change."""
         if self._result_lines:
             line = self._format.convert_result(result, timestamp_s)
             if self._job.source.is_live:
-                latency_ms = 1000 * (time.monotonic() - captured_at_s)
-                line = dataclasses.replace(line, latency_ms=round(latency_ms, 2))
-                if result.reply is not None and latency_ms > DEADLINE_MS - _WRITE_TIME_MS:
-                    result = discard_reply(result)._replace(latency_ms=latency_ms)
-                    line = self._format.convert_result(result, timestamp_s)
-            self._result_lines.write_result(line)
+                line = self._result_lines.write_live_result(line, result.captured_at_s)
+                if line.source != result.source:
+                    result = discard_reply(result)
+            else:
+                self._result_lines.write_result(line)
         if self._feed_lines:
             self._feed_lines.add_result(result)
         self._on_result(result)
