@@ -1,9 +1,9 @@
 """The feed service at full size: `python -m benchmarks.feed_cost`, with Mosquitto installed.
 
 Synthetic workers hand crossings and summaries to the edges' real reporting code. Districts and the cameras' rates of
-crossings follow power laws, and every camera has two lines and a zone. The edges begin with a backlog on their disks.
-The service starts under the full load, drains the backlog, and then answers queries. At the end, every camera's stored
-count must equal what its worker produced.
+crossings follow power laws, and every camera has two lines and a zone. Each camera changes its session once a minute.
+The edges begin with a backlog on their disks. The service starts under the full load, drains the backlog, and then
+answers queries. At the end, every camera's stored count must equal what its worker produced.
 """
 
 import argparse
@@ -51,6 +51,8 @@ from tests.support.control_room import ControlRoom, poll_until, run_edge_feed
 FPS = 15
 SKEW = 0.5
 MAX_CAMERA_CROSSINGS_PER_S = 10
+SESSION_DURATION_S = 60
+TAKEOVER_DURATION_S = 6
 MONTH_HOUR_COUNT = 720
 MONTH_CAMERA_COUNT = 10
 SHAPE_NAMES = count_messages.get_shape_names(LAYOUT)
@@ -63,30 +65,41 @@ class District:
     def __init__(self, device_ids: list[str], rates_per_s: np.ndarray) -> None:
         self.device_ids, self.totals = device_ids, np.zeros(len(device_ids), np.int64)
         self._rates_per_s, self._generator = rates_per_s, np.random.default_rng()
-        self._stream_ids = self._generator.integers(2**52, size=len(device_ids)).tolist()
+        self._first_stream_ids = np.array([count_messages.create_stream_id(0) for _ in device_ids])
+        self._phases_s = self._generator.integers(SESSION_DURATION_S, size=len(device_ids))
         self._layout_ids: dict[str, int] = {}
         self._second = self._first_second = 0
         self.is_counting = True
+
+    def _find_sessions(self, second: int) -> tuple[np.ndarray, np.ndarray]:
+        """Return the epoch of each camera's session, and its age in seconds."""
+        return np.divmod(second % 10**7 + self._phases_s, SESSION_DURATION_S)
 
     def build_second(self, second: int, incarnation: int, layout_id: int) -> tuple[list[Crossing], list[StreamSummary]]:
         counts, minute, sequence = self._generator.poisson(self._rates_per_s), second // 60, second % 10**7 * FPS
         self.totals += counts
         indexes = np.arange(len(counts)).repeat(counts)
         values = self._generator.integers((FPS, 2, len(CLASS_NAMES), 2, 5000), size=(len(indexes), 5)).tolist()
+        epochs, ages_s = self._find_sessions(second)
+        streams = list(zip(epochs.tolist(), (self._first_stream_ids + epochs).tolist(), strict=True))
+        first_sequences = (sequence - np.minimum(20, FPS * ages_s)).tolist()
         crossings = [
             Crossing(
-                *(self.device_ids[index], incarnation, 0, self._stream_ids[index], layout_id, minute, 1),
-                *(second + offset / FPS, sequence - 20, sequence + offset, *rest),
+                *(self.device_ids[index], incarnation, *streams[index], layout_id, minute, 1),
+                *(second + offset / FPS, first_sequences[index], sequence + offset, *rest),
             )
             for index, (offset, *rest) in zip(indexes.tolist(), values, strict=True)
         ]
         summaries = [
             StreamSummary(
-                *(device_id, incarnation, 0, stream_id, layout_id, minute, 1, second + 1, 1, FPS),
+                *(device_id, incarnation, *stream, layout_id, minute, 1, second + 1, 1, FPS),
                 *(1 << second % 60, 5, [Occupancy(0, (second + count) % 3, 5 * count, count)] if count else []),
                 "clear",
+                is_takeover=age_s < TAKEOVER_DURATION_S,
             )
-            for device_id, stream_id, count in zip(self.device_ids, self._stream_ids, counts.tolist(), strict=True)
+            for device_id, stream, count, age_s in zip(
+                self.device_ids, streams, counts.tolist(), ages_s.tolist(), strict=True
+            )
         ]
         return crossings, summaries
 
@@ -110,7 +123,8 @@ class District:
                 contents = enumerate(map(count_messages.compress_report, reports), 1 + 60 * index)
                 log.write_changes([count_messages.NumberedReport(run_id, *item) for item in contents], b"", {})
                 for report in reports:
-                    report.streams["minute"] += 1
+                    for name in ("minute", "session_epoch", "stream_id"):
+                        report.streams[name] += 1
                     for array, last_name in ((report.streams, "last_sequence"), (report.crossings, "sequence")):
                         array["first_sequence"] += 60 * FPS
                         array[last_name] += 60 * FPS
@@ -128,9 +142,10 @@ class District:
                 crossings, summaries = self.build_second(second, 2, self._layout_ids[self.device_ids[0]])
                 output.crossings += crossings
                 output.summaries += summaries
-                if (second - self._first_second) % LIVENESS_INTERVAL_S == 0:
-                    state = second + 1, second + 1, FPS, 1, "clear", "", False, 4 / 3, FPS
-                    output.liveness += [StreamLiveness(item.device_id, item.stream_id, *state) for item in summaries]
+                state = second + 1, second + 1, FPS, 1, "clear", "", False, 4 / 3, FPS
+                if (second - self._first_second) % LIVENESS_INTERVAL_S:  # a new session's first liveness leaves at once
+                    summaries = [summaries[index] for index in (self._find_sessions(second)[1] == 0).nonzero()[0]]
+                output.liveness += [StreamLiveness(item.device_id, item.stream_id, *state) for item in summaries]
             self._second = max(now, self._second)
         return [encode_message(output)]
 

@@ -245,6 +245,28 @@ def test_claims_drop_exactly_the_crossings_in_another_session_s_range(steps):
         assert service.query_gate().values == [expected_count]
 
 
+@settings(max_examples=25)
+@given(st.permutations(range(30)), st.sets(st.integers(0, 29), max_size=3))
+def test_late_sessions_fill_their_ranges_among_evicted_claims_and_repeat_no_crossing(order, restart_indexes):
+    with open_service() as service:
+        for run_id, index in enumerate([*order, *order], 1):  # each range is reported by two sessions
+            (edge := Edge(run_id)).add_second(service.time_s, [100 * (index + 1)])
+            service.store_reports(edge.reports)
+            if run_id % 30 in restart_indexes:
+                service.restart()
+        assert service.query_gate().values == [30]
+        assert service.connection.execute("SELECT count(*) FROM evicted_claims").fetchone()[0]
+
+
+def test_evicted_claims_expire(service):
+    service.advance_time(60)
+    for run_id in range(1, 200):
+        (edge := Edge(run_id)).add_second(service.time_s, [100 * run_id])
+        service.store_reports(edge.reports)
+        service.advance_time(6 * 3600)
+    assert service.connection.execute("SELECT count(*) FROM evicted_claims").fetchone()[0] <= 2
+
+
 def test_claims_outlast_the_compaction_of_their_log(service, monkeypatch):
     monkeypatch.setattr("dpsplit.feed.crossing_claims._MIN_COMPACTION_CLAIM_COUNT", 1)
     for second in range(40):

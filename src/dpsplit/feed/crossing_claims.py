@@ -1,122 +1,199 @@
-"""The range of sequences from which each session's stored crossings derive, so that no sequence is counted twice."""
+"""The range of sequences from which each session's stored crossings derive, so that no sequence is counted twice.
 
+Each device has a fixed number of slots in memory for its highest claims, with a log of their changes in `claim_log`.
+When they are full, the lowest ones are evicted into one row of `evicted_claims`, which only a late report reads. So a
+new session costs no more than a further crossing of an old one.
+"""
+
+import itertools
 import sqlite3
+import zlib
 
 import numpy as np
 from numpy.typing import NDArray
 
+from dpsplit.common.errors import UnavailableError
 from dpsplit.protocol.count_messages import CountReport, can_share_releases
 
-_SESSION_FIELDS = ("incarnation", "session_epoch", "stream_id")
-_CLAIM_DTYPE = np.dtype(
-    [(name, "<i8") for name in ("device_key", *_SESSION_FIELDS, "first_sequence", "last_sequence", "minute")]
-)
+# A claim is a row of integers. These are its columns.
+_DEVICE_KEY = 0
+_INCARNATION = 1
+_EPOCH = 2
+_STREAM_ID = 3
+_FIRST = 4
+_LAST = 5
+_MINUTE = 6
+_COLUMN_COUNT = 7
+_STREAM_FIELDS = ("incarnation", "session_epoch", "stream_id", "first_sequence", "last_sequence", "minute")
+_SLOT_COUNT = 12
+_KEPT_SLOT_COUNT = 3  # at an eviction
 _MIN_COMPACTION_CLAIM_COUNT = 1000
-_MAX_LOG_GROWTH_FACTOR = 16
+_MAX_LOG_GROWTH_FACTOR = 8
+
+Claims = NDArray[np.int64]
 
 
 class CrossingClaims:
-    """Held in memory, with a log of their changes in the database. Methods run inside the caller's transaction.
-
-    Nearly every report only extends each camera's newest claim beyond all its others, which takes no loop.
-    """
+    """Methods run inside the caller's transaction."""
 
     def __init__(self, connection: sqlite3.Connection) -> None:
         self._execute = connection.execute
         self._device_indexes: dict[int, int] = {}  # by the hash of a device's name
-        self._device_keys: list[int] = []
-        contents = [content for (content,) in self._execute("SELECT claims FROM claim_log ORDER BY rowid DESC")]
-        logged = np.frombuffer(b"".join(contents), _CLAIM_DTYPE)
+        self._device_keys = np.zeros(0, np.int64)
+        self._slots = np.zeros((0, _SLOT_COUNT, _COLUMN_COUNT), np.int64)  # by device
+        self._used_counts = np.zeros(0, np.intp)
+        self._evicted_ends = np.zeros((0, 2), np.int64)  # by device: the highest evicted incarnation and sequence
+        self._changed_claims: list[bytes] = []
+        self._min_minute = 0
+        contents = [content for (content,) in self._execute("SELECT claims FROM claim_log ORDER BY rowid")]
+        logged = np.frombuffer(b"".join(contents), "<i8").reshape(-1, _COLUMN_COUNT)[::-1]
         self._logged_count = len(logged)
-        columns = [logged[name] for name in ("device_key", *_SESSION_FIELDS)]
-        order = np.lexsort(columns)  # stable, so each session's latest entry comes first
-        is_first = np.ones(len(order), np.bool_)
-        is_first[1:] = np.any([np.diff(column[order]) for column in columns], 0)
-        self._set_claims(logged[order[is_first]])
-
-    def _set_claims(self, claims: NDArray[np.void]) -> None:
-        """Index 0 stands for no claim. Each device's first report after this call takes the loop."""
-        self._claims, self._count = np.concatenate([np.zeros(1, _CLAIM_DTYPE), claims]), 1 + len(claims)
-        self._device_claims: dict[int, list[int]] = {}
-        for index, device_key in enumerate(claims["device_key"].tolist(), 1):
-            self._device_claims.setdefault(self.get_device_index(device_key), []).append(index)
-        self._newest = np.zeros(len(self._device_keys), np.intp)  # by device: the claim that was extended last
-        self._other_ends = np.zeros(self._count, np.int64)  # by claim: the last sequence that other sessions hold
-        self._changed_indexes: list[NDArray[np.intp] | int] = []
+        logged = logged[np.lexsort(logged[:, _STREAM_ID::-1].T)]  # stable, so each session's latest entry comes first
+        is_first = np.ones(len(logged), np.bool_)
+        is_first[1:] = (logged[1:, :_FIRST] != logged[:-1, :_FIRST]).any(1)
+        claims = logged[is_first]
+        device_keys, starts = np.unique(claims[:, _DEVICE_KEY], return_index=True)
+        bounds = itertools.pairwise([*starts.tolist(), len(claims)])
+        for device_key, (start, end) in zip(device_keys.tolist(), bounds, strict=True):
+            self._set_claims(self.get_device_index(device_key), claims[start:end], _SLOT_COUNT)
 
     def get_device_index(self, device_key: int) -> int:
         if device_key not in self._device_indexes:
-            self._device_indexes[device_key] = len(self._device_keys)
-            self._device_keys.append(device_key)
+            index = len(self._device_indexes)
+            if index == len(self._slots):
+                self._device_keys = _extend_array(self._device_keys)
+                self._slots = _extend_array(self._slots)
+                self._used_counts = _extend_array(self._used_counts)
+                self._evicted_ends = _extend_array(self._evicted_ends)
+            query = """
+                SELECT last_incarnation, last_sequence FROM evicted_claims WHERE device_key = ?
+                ORDER BY last_incarnation DESC, last_sequence DESC LIMIT 1
+            """
+            self._evicted_ends[index] = self._execute(query, [device_key]).fetchone() or (-1, -1)
+            self._device_keys[index] = device_key
+            self._device_indexes[device_key] = index
         return self._device_indexes[device_key]
 
     def claim_crossings(self, report: CountReport, device_indexes: NDArray[np.intp]) -> NDArray[np.bool_]:
         """Claim the ranges of the report's crossings, and return which of them another session had supplied."""
-        if len(self._newest) < len(self._device_keys):
-            self._newest = np.pad(self._newest, (0, 2 * len(self._device_keys) - len(self._newest)))
-        (indexes,) = np.bincount(report.crossings["stream_index"], minlength=len(report.streams)).nonzero()
-        streams, devices = report.streams.take(indexes), device_indexes[indexes]
-        claim_indexes = self._newest[devices]
-        claims = self._claims.take(claim_indexes)
-        is_plain = (claim_indexes > 0) & (streams["first_sequence"] > self._other_ends[claim_indexes])
-        is_plain &= streams["last_sequence"] >= claims["first_sequence"]  # a late report may precede its claim
-        for name in _SESSION_FIELDS:
-            is_plain &= claims[name] == streams[name]
-        extended = claim_indexes[is_plain]
-        for name in ("last_sequence", "minute"):
-            np.maximum.at(self._claims[name], extended, streams[name][is_plain].astype(np.int64))
-        self._changed_indexes.append(extended)
         is_duplicate = np.zeros(len(report.crossings), np.bool_)
-        for index in indexes[~is_plain].tolist():
-            (selected,) = (report.crossings["stream_index"] == index).nonzero()
-            is_duplicate[selected] = self._claim_stream(
-                int(device_indexes[index]), report.streams[index], report.crossings[selected]
-            )
+        (remaining,) = np.bincount(report.crossings["stream_index"], minlength=len(report.streams)).nonzero()
+        while len(remaining):  # each pass takes one stream per device
+            devices, positions = np.unique(device_indexes[remaining], return_index=True)
+            indexes = remaining[positions]
+            remaining = np.delete(remaining, positions)
+            streams = report.streams.take(indexes)
+            claims = np.column_stack([self._device_keys[devices], *(streams[name] for name in _STREAM_FIELDS)])
+            is_contested = self._find_contested_claims(devices, claims)
+            is_kept = np.ones(len(claims), np.bool_)
+            for position in is_contested.nonzero()[0].tolist():
+                (selected,) = (report.crossings["stream_index"] == indexes[position]).nonzero()
+                crossings = report.crossings[selected]
+                is_duplicate[selected] = self._find_duplicates(devices[position], claims[position], crossings)
+                kept = crossings[~is_duplicate[selected]]
+                is_kept[position] = len(kept) > 0
+                if len(kept):
+                    claims[position, [_FIRST, _LAST]] = kept["first_sequence"].min(), kept["sequence"].max()
+            self._add_claims(devices[is_kept], claims[is_kept])
         return is_duplicate
 
     def write_changes(self, min_minute: int) -> None:
-        """Append to the log, or replace a long one by the claims that were extended since `min_minute`."""
-        is_changed = np.zeros(self._count, np.bool_)
-        for indexes in self._changed_indexes:
-            is_changed[indexes] = True
-        claims, self._changed_indexes = self._claims[: self._count].compress(is_changed), []
-        if self._logged_count > _MAX_LOG_GROWTH_FACTOR * max(self._count, _MIN_COMPACTION_CLAIM_COUNT):
-            claims = self._claims[1 : self._count]
-            if (is_expired := claims["minute"] < min_minute).any():
-                self._set_claims(claims := claims[~is_expired])
+        """Append to the log, or replace a long one. Claims that were last extended before `min_minute` may expire."""
+        self._min_minute = min_minute
+        content = b"".join(self._changed_claims)
+        self._changed_claims = []
+        max_count = _MAX_LOG_GROWTH_FACTOR * max(int(self._used_counts.sum()), _MIN_COMPACTION_CLAIM_COUNT)
+        if self._logged_count > max_count:
+            content = self._slots[np.arange(_SLOT_COUNT) < self._used_counts[:, None]].tobytes()
             self._execute("DELETE FROM claim_log")
             self._logged_count = 0
-        if len(claims):
-            self._execute("INSERT INTO claim_log VALUES (?)", [claims.tobytes()])
-            self._logged_count += len(claims)
+        if content:
+            self._execute("INSERT INTO claim_log VALUES (?)", [content])
+            self._logged_count += len(content) // (8 * _COLUMN_COUNT)
 
-    def _claim_stream(self, device_index: int, stream: np.void, crossings: NDArray[np.void]) -> list[bool]:
-        session = [int(stream[name]) for name in _SESSION_FIELDS]
-        ranges = crossings[["first_sequence", "sequence"]].tolist()
-        own_index, other_ranges = 0, []
-        for index in (indexes := self._device_claims.setdefault(device_index, [])):
-            _, *other_session, first, last, _ = self._claims[index].tolist()
-            if other_session == session:
-                own_index = index
-            elif other_session[0] == session[0] and can_share_releases(other_session[2], session[2]):
-                other_ranges.append((first, last))
-        is_duplicate = [any(first <= end and start <= last for first, last in other_ranges) for start, end in ranges]
-        if kept := [item for item, is_dropped in zip(ranges, is_duplicate, strict=True) if not is_dropped]:
-            first, last = min(start for start, _ in kept), max(end for _, end in kept)
-            if own_index:
-                claim = self._claims[own_index]
-                first, last = min(first, claim["first_sequence"]), max(last, claim["last_sequence"])
-            else:
-                indexes.append(own_index := self._add_claim())
-            self._claims[own_index] = self._device_keys[device_index], *session, first, last, stream["minute"]
-            self._newest[device_index] = own_index
-            self._other_ends[own_index] = max((end for _, end in other_ranges), default=-1)
-            self._changed_indexes.append(own_index)
-        return is_duplicate
+    def _find_contested_claims(self, devices: NDArray[np.intp], claims: Claims) -> NDArray[np.bool_]:
+        """Return which of `claims` may overlap a claim of another session."""
+        slots = self._slots[devices]
+        columns = claims.T[:, :, None]
+        overlaps = (slots[..., _FIRST] <= columns[_LAST]) & (slots[..., _LAST] >= columns[_FIRST])
+        overlaps &= slots[..., _INCARNATION] == columns[_INCARNATION]
+        overlaps &= (slots[..., _STREAM_ID] != columns[_STREAM_ID]) | (slots[..., _EPOCH] != columns[_EPOCH])
+        incarnations, sequences = self._evicted_ends[devices].T
+        is_late = np.where(
+            claims[:, _INCARNATION] == incarnations,
+            claims[:, _FIRST] <= sequences,
+            claims[:, _INCARNATION] < incarnations,
+        )
+        return overlaps.any(1) | is_late
 
-    def _add_claim(self) -> int:
-        if self._count == len(self._claims):
-            self._claims = np.resize(self._claims, 2 * self._count)
-            self._other_ends = np.resize(self._other_ends, 2 * self._count)
-        self._count += 1
-        return self._count - 1
+    def _find_duplicates(self, device: int, claim: Claims, crossings: NDArray[np.void]) -> list[bool]:
+        device_key, incarnation, epoch, stream_id, first_sequence, last_sequence, _ = claim.tolist()
+        query = """
+            SELECT claims FROM evicted_claims WHERE device_key = ?1
+            AND (last_incarnation, last_sequence) >= (?2, ?3) AND (first_incarnation, first_sequence) <= (?2, ?4)
+        """
+        others = self._slots[device, : self._used_counts[device]].tolist()
+        for (content,) in self._execute(query, [device_key, incarnation, first_sequence, last_sequence]).fetchall():
+            others += _decompress_claims(content).tolist()
+        ranges = [
+            (other[_FIRST], other[_LAST])
+            for other in others
+            if other[_INCARNATION] == incarnation
+            and (other[_EPOCH], other[_STREAM_ID]) != (epoch, stream_id)
+            and can_share_releases(other[_STREAM_ID], stream_id)
+        ]
+        return [
+            any(first <= end and start <= last for first, last in ranges)
+            for start, end in crossings[["first_sequence", "sequence"]].tolist()
+        ]
+
+    def _add_claims(self, devices: NDArray[np.intp], claims: Claims) -> None:
+        """Extend each session's claim, or give it a slot. `devices` are distinct."""
+        is_own = (self._slots[devices, :, :_FIRST] == claims[:, None, :_FIRST]).all(2)
+        is_new = ~is_own.any(1)
+        for device in devices[is_new & (self._used_counts[devices] == _SLOT_COUNT)].tolist():
+            self._set_claims(device, self._slots[device].copy(), _KEPT_SLOT_COUNT)
+        slot_indexes = np.where(is_new, self._used_counts[devices], is_own.argmax(1))
+        self._used_counts[devices] += is_new
+        previous = np.where(is_new[:, None], claims, self._slots[devices, slot_indexes])
+        extended = np.maximum(previous, claims)
+        extended[:, _FIRST] = np.minimum(previous[:, _FIRST], claims[:, _FIRST])
+        self._slots[devices, slot_indexes] = extended
+        self._changed_claims.append(extended.tobytes())
+
+    def _set_claims(self, device: int, claims: Claims, max_count: int) -> None:
+        """Put the highest `max_count` of `claims` into the device's slots, and evict the others."""
+        if len(claims) > max_count:
+            claims = claims[np.lexsort([claims[:, _LAST], claims[:, _INCARNATION]])]
+            self._evict_claims(device, claims[:-max_count])
+            claims = claims[-max_count:]
+        self._slots[device] = 0
+        self._slots[device, : len(claims)] = claims
+        self._used_counts[device] = len(claims)
+
+    def _evict_claims(self, device: int, claims: Claims) -> None:
+        """This also deletes the device's lowest rows if they have expired, so its rows stay bounded."""
+        rows, device_key = claims.tolist(), int(self._device_keys[device])
+        start = min((row[_INCARNATION], row[_FIRST]) for row in rows)
+        end = rows[-1][_INCARNATION], rows[-1][_LAST]
+        content = zlib.compress(claims.view(np.uint8).T.tobytes(), 1)
+        values = [device_key, *end, *start, max(row[_MINUTE] for row in rows), content]
+        self._execute("INSERT INTO evicted_claims VALUES (?, ?, ?, ?, ?, ?, ?)", values)
+        statement = """
+            DELETE FROM evicted_claims WHERE minute < ? AND rowid IN
+            (SELECT rowid FROM evicted_claims WHERE device_key = ? ORDER BY last_incarnation, last_sequence LIMIT 2)
+        """
+        self._execute(statement, [self._min_minute, device_key])
+        self._evicted_ends[device] = max(end, tuple(self._evicted_ends[device].tolist()))
+
+
+def _decompress_claims(content: bytes) -> Claims:
+    try:
+        planes = np.frombuffer(zlib.decompress(content), np.uint8).reshape(8 * _COLUMN_COUNT, -1)
+    except (zlib.error, TypeError) as error:
+        raise UnavailableError(f"the feed's database is damaged: a row of evicted_claims: {error}") from error
+    return planes.T.copy().view("<i8")
+
+
+def _extend_array(array: np.ndarray) -> np.ndarray:
+    return np.concatenate([array, np.zeros((len(array) // 2 + 16, *array.shape[1:]), array.dtype)])

@@ -84,6 +84,12 @@ _OPTIONAL_SCHEMA = f"""
         run_id INTEGER, first_number INTEGER, last_number INTEGER, min_trusted_number INTEGER,
         PRIMARY KEY (run_id, first_number)
     ) WITHOUT ROWID;
+    -- crossing_claims.py describes this table. A row spans the claims from its first to its last sequence.
+    CREATE TABLE IF NOT EXISTS evicted_claims (
+        device_key INTEGER, last_incarnation INTEGER, last_sequence INTEGER,
+        first_incarnation INTEGER, first_sequence INTEGER, minute INTEGER, claims BLOB NOT NULL
+    );
+    CREATE INDEX IF NOT EXISTS evicted_claims_by_device ON evicted_claims (device_key, last_incarnation, last_sequence);
     -- peer_grants.py describes this table.
     CREATE TABLE IF NOT EXISTS peer_grants (
         publisher_id INTEGER, run_id INTEGER, first_number INTEGER, last_number INTEGER
