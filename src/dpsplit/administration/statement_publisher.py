@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, UnavailableError
 from dpsplit.common.files import read_bounded_file, write_file_atomically
 from dpsplit.configuration.deployment import Configuration
-from dpsplit.configuration.endpoints import Endpoint
+from dpsplit.configuration.endpoints import Endpoint, get_partition
 from dpsplit.protocol.fleet_statement import (
     GET_STATEMENT,
     MAX_BODY_BYTES,
@@ -72,7 +72,7 @@ def list_servers(runtime: Runtime) -> list[Endpoint]:
 
 def list_configured_addresses(configuration: Configuration) -> tuple[ServerAddress, ...]:
     return tuple(
-        ServerAddress(role, endpoint.name, endpoint.host, endpoint.port)
+        ServerAddress(role, endpoint.name, endpoint.host, endpoint.port, get_partition(endpoint))
         for role in Role
         for endpoint in configuration.get_endpoints(role)
     )

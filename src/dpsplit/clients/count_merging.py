@@ -1,11 +1,11 @@
-"""Merges several feed services' answers to one query. Each holds some of the same reports. No I/O."""
+"""Merges several feed services' answers to one query. Each holds other cameras, or some of the same reports. No I/O."""
 
 import functools
 from collections.abc import Sequence
 
 from msgspec import structs
 
-from dpsplit.protocol.control_room_messages import CountSeries, CountsResponse
+from dpsplit.protocol.control_room_messages import CamerasResponse, CountSeries, CountsResponse
 
 
 def merge_responses(responses: Sequence[CountsResponse]) -> CountsResponse:
@@ -21,6 +21,19 @@ def merge_responses(responses: Sequence[CountsResponse]) -> CountsResponse:
             )
     series = [functools.reduce(_merge_series, items) for items in versions.values()]
     return CountsResponse(sorted(series, key=lambda item: item.device_id), next_device_id)
+
+
+def merge_camera_lists(responses: Sequence[CamerasResponse], page: slice) -> CamerasResponse:
+    """Return one page of the cameras of disjoint partitions, each of which has listed its first ones."""
+    cameras = sorted((camera for item in responses for camera in item.cameras), key=lambda item: item.device_id)
+    return CamerasResponse(
+        cameras[page],
+        sum(item.match_count for item in responses),
+        {state: sum(item.state_counts[state] for item in responses) for state in responses[0].state_counts},
+        {kind: sum(item.alert_counts[kind] for item in responses) for kind in responses[0].alert_counts},
+        next(filter(None, (item.accounts_problem for item in responses)), None),
+        any(item.may_be_outdated for item in responses),
+    )
 
 
 def _merge_series(first: CountSeries, second: CountSeries) -> CountSeries:

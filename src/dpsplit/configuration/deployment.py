@@ -17,11 +17,13 @@ from dpsplit.configuration.endpoints import (
     FeedServiceEndpoint,
     FeedSettings,
     StoreSettings,
+    get_partition,
 )
 from dpsplit.configuration.privacy import FleetSettings, PrivacySettings
 from dpsplit.configuration.rounds import AggregationHelperEndpoint, ApprovalSettings, RoundSettings, parse_public_keys
 from dpsplit.configuration.settings import RelativePath, Settings, load_settings
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.partitions import find_missing_partition
 
 CONFIGURATION_FILE_NAME = "dpsplit.toml"
 _HELPER_STEPS = (
@@ -68,6 +70,9 @@ class Configuration(Settings):
             names = [endpoint.name for endpoint in self.get_endpoints(role)]
             if len(set(names)) < len(names):
                 raise ValueError(f"{role} names must be distinct, got {names}")
+        missing_partition = find_missing_partition(map(get_partition, self.feed_services))
+        if self.feed_services and missing_partition:
+            raise ValueError(f'feed_services need a table with partition = "{missing_partition}"')
         return self
 
     @property

@@ -8,6 +8,7 @@ from pydantic import AfterValidator, Field, model_validator
 
 from dpsplit.configuration.settings import Keyword, Port, RelativePath, Settings
 from dpsplit.protocol.identity import NAME_PATTERN, Role
+from dpsplit.protocol.partitions import ALL_CAMERAS, Partition, parse_partition
 
 LOOPBACK_HOST = "127.0.0.1"
 DEFAULT_PAGE_PORT = 8470
@@ -96,11 +97,16 @@ class StoreSettings(Settings):
 
 
 class FeedServiceEndpoint(Endpoint):
-    """A server that stores counts, alerts and the state of every camera."""
+    """A server that stores the counts, alerts and states of the cameras of `partition`."""
 
     role: ClassVar[Role] = Role.FEED
+    partition: Annotated[str, AfterValidator(lambda text: str(parse_partition(text)))] = str(ALL_CAMERAS)
     retention_days: int = Field(default=90, ge=1, le=3660)
     page_port: Port = DEFAULT_PAGE_PORT  # on which `dpsplit up` serves the page, to loopback only
+
+
+def get_partition(endpoint: Endpoint) -> Partition:
+    return parse_partition(endpoint.partition) if isinstance(endpoint, FeedServiceEndpoint) else ALL_CAMERAS
 
 
 class FeedSettings(Settings):

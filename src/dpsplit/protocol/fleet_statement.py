@@ -21,6 +21,7 @@ from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Identity, Role, read_identity
 from dpsplit.protocol.messages import Count, Digest, Empty, Name
 from dpsplit.protocol.method import Method
+from dpsplit.protocol.partitions import ALL_CAMERAS, Partition
 
 MAX_REVOKED_CREDENTIAL_COUNT = 1000  # every device and every trust file holds this list
 MAX_REVOKED_DEVICE_COUNT = 200_000  # the whole statement must fit into one store transaction
@@ -38,6 +39,7 @@ class ServerAddress(Struct, frozen=True, array_like=True):
     name: Name
     host: Annotated[str, Meta(max_length=253)]
     port: Annotated[int, Meta(ge=1, le=65535)]
+    partition: Partition = ALL_CAMERAS  # of a feed service
 
 
 class FleetStatement(Struct, frozen=True, kw_only=True):

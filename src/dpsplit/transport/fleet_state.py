@@ -228,5 +228,8 @@ def merge_endpoints(configuration: Configuration, statement: FleetStatement, rol
         return endpoints or list(configuration.get_endpoints(role))
     for server in published.values():
         endpoint_type = next(item for item in Endpoint.__subclasses__() if item.role is role)
-        endpoints.append(endpoint_type.model_construct(name=server.name, host=server.host, port=server.port))
+        fields = {"partition": str(server.partition)} if role is Role.FEED else {}
+        endpoints.append(
+            endpoint_type.model_construct(None, name=server.name, host=server.host, port=server.port, **fields)
+        )
     return endpoints
