@@ -1,12 +1,14 @@
 """Measure an edge's latency and CPU time per frame under one load: steady, in phase, with stalled links, or too high.
 
-Every camera has two lines and a zone, some are watched, and round trips are 30 to 80 ms. The workers run on the first
-cores that this process may use, the generator on the last, and the other processes between them. It needs root.
+Every camera has two lines and a zone, some are watched, and round trips are 30 to 80 ms. As many other cameras hold
+standby sessions. The workers run on the first cores that this process may use, the generator on the last, and the
+other processes between them. It needs root.
 """
 
 import argparse
 import asyncio
 import json
+import math
 import os
 import tempfile
 import time
@@ -14,7 +16,7 @@ from pathlib import Path
 
 from dpsplit.launcher.roles import run_until_terminated
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
-from dpsplit.protocol.datagrams import DEADLINE_MS, Status
+from dpsplit.protocol.datagrams import DEADLINE_MS, STANDBY_HEARTBEAT_INTERVAL_S, Status
 
 import numpy as np
 import psutil
@@ -31,6 +33,7 @@ STALL_DURATION_S = 1.0
 STALL_INTERVAL_S = 4.0
 CHECKED_CAMERA_COUNT = 32
 CONCURRENT_CALL_COUNT = 32
+STANDBY_TICK_S = 0.01
 
 
 def build_schedule(arguments: argparse.Namespace) -> tuple[Schedule, np.ndarray, np.ndarray]:
@@ -99,11 +102,18 @@ async def measure_edge(arguments: argparse.Namespace, workload: Workload, direct
     edge_cores = [control_core, *worker_cores * (arguments.worker_count // len(worker_cores))]
     schedule, due_times_s, has_stalls = build_schedule(arguments)
     load = RecordedLoad()
+    standby_load = RecordedLoad()
 
     async def send_heartbeats() -> None:
         while True:
             load.send_heartbeats()
             await asyncio.sleep(1)
+
+    async def send_standby_heartbeats() -> None:
+        heartbeat_count = math.ceil(arguments.camera_count * STANDBY_TICK_S / STANDBY_HEARTBEAT_INTERVAL_S)
+        while True:
+            standby_load.send_standby_heartbeats(heartbeat_count)
+            await asyncio.sleep(STANDBY_TICK_S)
 
     def run_schedule() -> None:
         os.sched_setaffinity(0, [generator_core])
@@ -119,14 +129,18 @@ async def measure_edge(arguments: argparse.Namespace, workload: Workload, direct
             indexes = range(start, min(start + CONCURRENT_CALL_COUNT, arguments.camera_count))
             for ticket in await asyncio.gather(*map(connector.open_session, indexes)):
                 load.add_session(ticket)
+            calls = (connector.open_session(arguments.camera_count + index, is_standby=True) for index in indexes)
+            for ticket in await asyncio.gather(*calls):
+                standby_load.add_standby_session(ticket)
 
     async with serve_edges(directory, [edge_cores], has_control_core=True, has_feed=True) as connector:
         control_process = psutil.Process(connector.process_group_ids[0])
         district = District(connector, max(arguments.watched_count, MIN_CONTRIBUTOR_COUNT))
-        await district.enroll_cameras(arguments.camera_count)
+        await district.enroll_cameras(2 * arguments.camera_count)
         idle_times_s, _ = await measure_cpu_times(asyncio.sleep(3))
         watcher = asyncio.create_task(district.watch_cameras(arguments.watched_count))
         heartbeats = asyncio.create_task(send_heartbeats())
+        standby_heartbeats = asyncio.create_task(send_standby_heartbeats())
         opening_times_s, _ = await measure_cpu_times(open_sessions())
         await asyncio.sleep(2.5)
         await asyncio.to_thread(load.record_schedule, workload, schedule)
@@ -138,8 +152,10 @@ async def measure_edge(arguments: argparse.Namespace, workload: Workload, direct
         frame_count = (time.monotonic() - start_s) * arguments.camera_count * CAMERA.fps
         await generator
         watcher.cancel()
+        standby_heartbeats.cancel()
         await district.close_clients()
     load.close()
+    standby_load.close()
     outcome = load.read_outcome()
     is_measured = due_times_s >= WARM_UP_S
     result = {"offered_frames_per_s": arguments.camera_count * CAMERA.fps}
@@ -148,7 +164,7 @@ async def measure_edge(arguments: argparse.Namespace, workload: Workload, direct
         result["stalled_cameras"] = summarize_releases(schedule, outcome, due_times_s, is_measured & has_stalls)
     for name, values in (
         ("us_per_frame", cpu_times_s / frame_count * 1e6),
-        ("us_per_opened_session", opening_times_s / arguments.camera_count * 1e6),
+        ("us_per_opened_session", opening_times_s / (2 * arguments.camera_count) * 1e6),
         ("idle_core_percent", idle_times_s / 3 * 100),
     ):
         result[name] = dict(zip(("control", "workers"), values.round(2).tolist(), strict=True))

@@ -51,9 +51,9 @@ class EdgeConnector:
         grant = budget_messages.Grant(device.name, time.time_ns() // 10**6, 2**60, key=key)
         return Signer(accountant.credentials).sign_statement(grant)
 
-    async def open_session(self, device_index: int) -> messages.SessionTicket:
+    async def open_session(self, device_index: int, *, is_standby: bool = False) -> messages.SessionTicket:
         runtime, edge = self.build_runtime(device_index), self.configuration.edges[0]
-        request = messages.OpenSessionRequest(self.sign_grant(runtime), edge.name, CAMERA)
+        request = messages.OpenSessionRequest(self.sign_grant(runtime), edge.name, CAMERA, is_standby=is_standby)
         ticket = await runtime.client.call_method(edge, messages.OPEN_SESSION, request, timeout_s=60)
         await runtime.client.close()
         return ticket

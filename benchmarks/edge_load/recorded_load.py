@@ -117,6 +117,20 @@ class RecordedLoad:
             address = "127.0.0.1", session.ticket.datagram_port
             self._socket.sendto(session.seal_request(self._heartbeat_count, header), address)
 
+    def send_standby_heartbeats(self, count: int) -> None:
+        """Send a heartbeat without an epoch for each of the next `count` sessions in turn."""
+        for _ in range(count if self._sessions else 0):
+            self._send_standby_heartbeat(self._sessions[self._heartbeat_count % len(self._sessions)])
+
+    def add_standby_session(self, ticket: SessionTicket) -> None:
+        self.add_session(ticket)
+        self._send_standby_heartbeat(self._sessions[-1])
+
+    def _send_standby_heartbeat(self, session: _Session) -> None:
+        self._heartbeat_count += 1
+        datagram = session.seal_request(self._heartbeat_count, RequestHeader(Kind.HEARTBEAT, 0))
+        self._socket.sendto(datagram, ("127.0.0.1", session.ticket.datagram_port))
+
     def record_schedule(self, workload: Workload, schedule: Schedule) -> None:
         count = len(schedule.send_times_s)
         self._schedule = schedule

@@ -1,5 +1,6 @@
 """The order of service, on a simulated clock. The head takes 1 ms per frame, so a chunk has two releases."""
 
+import math
 import select
 
 import pytest
@@ -7,7 +8,6 @@ import pytest
 from dpsplit.edge.load import OVERLOAD_WAIT_S
 from dpsplit.protocol.datagrams import FEED_DEADLINE_S, Status
 from tests.edge.test_detection import clock, compute_expected_replies, worker  # noqa: F401
-from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 FRAME_DURATION_S = 0.001
 
@@ -65,14 +65,15 @@ def test_burst_of_a_stalled_link_delays_no_other_camera(edge):
     assert [body for index, _, body in edge.replies if index == 0] == compute_expected_replies(range(1, 17))
 
 
-def test_timely_release_passes_a_backlog_that_would_make_it_late(edge):
+def test_timely_release_passes_its_backlog_on_a_saturated_worker(edge):
     (client,) = edge.add_clients(1)
+    edge.worker.service.load._saturated_until_s = math.inf
     for sequence in range(1, 61):
         client.send_release(sequence, remaining_ms=40 * (sequence == 60))
     edge.serve_queue()
     headers = {header.sequence: header for header in edge.list_headers(0)}
     served_sequences = [header.sequence for header in headers.values() if header.status == Status.OK]
-    assert served_sequences == [*range(1, len(served_sequences)), 60] and len(served_sequences) > 20
+    assert served_sequences == [*range(1, len(served_sequences)), 60]
     assert headers[60].edge_latency_ms < 40
     assert len(headers) == 60 and {header.status for header in headers.values()} == {Status.OK, Status.DEADLINE}
     assert [body for _, header, body in edge.replies if header.status == Status.OK] == compute_expected_replies(
@@ -80,16 +81,65 @@ def test_timely_release_passes_a_backlog_that_would_make_it_late(edge):
     )
 
 
-@pytest.mark.xfail(reason="bug 1031: the feed loses a backlog that a timely release has passed", raises=OpenBugError)
-def test_passed_backlog_still_enters_the_feed(edge):
+def test_backlog_is_served_whole_although_its_newest_release_becomes_late(edge):
     (client,) = edge.add_clients(1)
     for sequence in range(1, 61):
         client.send_release(sequence, remaining_ms=40 * (sequence == 60))
     edge.serve_queue()
-    statuses = [header.status for header in edge.list_headers(0)]
-    assert len(statuses) == 60
-    with expect_open_bug():
-        assert set(statuses) == {Status.OK}
+    assert [header.status for header in edge.list_headers(0)] == [Status.OK] * 60
+    assert [body for _, _, body in edge.replies] == compute_expected_replies(range(1, 61))
+
+
+@pytest.mark.parametrize("is_from_other_district", [False, True])
+def test_short_backlog_goes_before_the_backlogs_of_a_stall(edge, is_from_other_district):
+    stalled_client, client = edge.add_clients(2, is_from_other_district=is_from_other_district)
+    for sequence in range(1, 61):
+        stalled_client.send_release(sequence, remaining_ms=0)
+    for sequence, remaining_ms in enumerate([60, 0, 60], 1):
+        client.send_release(sequence, remaining_ms=remaining_ms, timestamp_ms=remaining_ms)
+    edge.serve_queue()
+    assert [(header.sequence, header.status) for header in edge.list_headers(1)] == [(i, Status.OK) for i in (1, 2, 3)]
+    assert max(header.edge_latency_ms for header in edge.list_headers(1)) <= 2
+
+
+def test_interleaved_backlogs_end_one_after_another(edge):
+    edge.worker.service.load.frame_duration_s = 0.002 / 7.5  # a chunk has eight releases
+    clients = edge.add_clients(3)
+    for sequence in range(1, 9):
+        for client in clients:
+            client.send_release(sequence, remaining_ms=0)
+    edge.serve_queue()
+    assert [index for index, _, _ in edge.replies] == [0] * 8 + [1] * 8 + [2] * 8
+
+
+def test_stall_of_a_third_of_the_cameras_loses_no_release_and_delays_no_other_camera(edge):
+    """Every 20th chunk's time brings one release of each of 30 cameras, which is a load of 75%."""
+    clients = edge.add_clients(30)
+    for step in range(1000):
+        sequence, phase = divmod(step, 20)
+        for index in range(phase, len(clients), 20):
+            is_stalled = index % 3 == 0
+            first_sequence = 2 if is_stalled and sequence == 12 else sequence
+            if not (is_stalled and 2 <= sequence < 12):
+                for held_sequence in range(first_sequence, sequence + 1):
+                    clients[index].send_release(held_sequence + 1, remaining_ms=60, timestamp_ms=40 * held_sequence)
+        edge.serve_chunk()
+    edge.serve_queue()
+    assert [header.status for _, header, _ in edge.replies] == [Status.OK] * 30 * 50
+    assert max(header.edge_latency_ms for index, header, _ in edge.replies if index % 3) <= 4
+
+
+def test_overload_behind_backlogs_is_refused_before_the_feed_deadline(edge):
+    """Each chunk's time brings three releases, and every camera starts with a backlog."""
+    clients = edge.add_clients(12)
+    for client in clients:
+        for sequence in range(1, 11):
+            client.send_release(sequence, remaining_ms=0, timestamp_ms=0)
+    for step in range(250):
+        for client in clients[step % 4 :: 4]:
+            client.send_release(11 + step // 4, remaining_ms=60, timestamp_ms=60 + 2 * step)
+        edge.serve_chunk()
+    assert Status.OVERLOADED in {header.status for _, header, _ in edge.replies}
 
 
 def test_late_releases_are_refused_in_parts_after_the_feed_deadline(edge):

@@ -79,6 +79,17 @@ def test_a_gap_of_the_video_is_missing_and_the_time_after_it_is_flagged(service,
     assert series.flagged_s[0] >= series.observed_s[0] - 1 and series.flagged_s[1] <= 6
 
 
+@pytest.mark.parametrize(("lost_count", "is_flagged"), [(3, False), (4, True), (15, True)])
+def test_the_time_after_consecutive_lost_releases_is_flagged(service, lost_count, is_flagged):
+    pipeline = Pipeline(service)
+    pipeline.add_frames(WALK[:1] * 20 * FPS)
+    pipeline.worker.sequence += lost_count
+    service.time_s += lost_count / FPS
+    pipeline.add_frames(WALK[:1] * 50 * FPS)
+    series = service.query_gate(0, 1)
+    assert 5 * is_flagged <= sum(series.flagged_s) <= 8 * is_flagged
+
+
 def test_the_time_in_which_a_camera_reports_a_move_is_missing(service):
     Pipeline(service).add_frames(WALK[:1] * 70 * FPS, status=MOVED_STATUS)
     series = service.query_gate(1, 2)

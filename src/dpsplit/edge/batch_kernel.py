@@ -58,7 +58,9 @@ def _check_entry(arrays: BatchArrays, slot: int, now_s: float) -> None:
         entry.deadline_s = admission.compute_deadline(
             session, header.timestamp_ms, header.remaining_ms, entry.arrival_s
         )
+        queue.counts[0].live_count += entry.deadline_s > entry.arrival_s
         entry.sequence = header.sequence
+        entry.is_behind_backlog = False
         entry.is_in_order = entry.sequence > session.highest_sequence
         session.highest_sequence = max(session.highest_sequence, entry.sequence)
 
@@ -101,15 +103,15 @@ def start_batch(
     frame_duration_s: float,
     max_wait_s: float,
     is_saturated: bool,
-) -> tuple[int, int, int, int, float]:
+) -> tuple[int, int, int, int, int, float]:
     """Read the socket, and select a chunk.
 
-    Return the numbers of new requests and of events, the chunk's size and specification, and the longest wait of the
-    timely releases that remain.
+    Return the numbers of new requests, of new releases with time left and of events, the chunk's size and
+    specification, and the longest wait of the timely releases that remain.
     """
     queue = arrays.scheduler.queue
     counts = queue.counts[0]
-    counts.event_count = 0
+    counts.event_count = counts.live_count = 0
     for slot in queue.slots[: counts.entry_count]:
         entry = queue.entries[slot]
         if entry.key_number != arrays.secure.peers[entry.session_id].key_number:
@@ -120,7 +122,7 @@ def start_batch(
     request_count = _queue_requests(arrays, datagram_count, now_s, wall_time_s)
     limits = Limits(frame_duration_s, max_wait_s, is_saturated, has_more)
     longest_wait_s = scheduling.select_chunk(arrays.scheduler, limits, now_s)
-    return request_count, counts.event_count, counts.chunk_size, counts.spec_index, longest_wait_s
+    return request_count, counts.live_count, counts.event_count, counts.chunk_size, counts.spec_index, longest_wait_s
 
 
 @compile_inline
@@ -181,6 +183,7 @@ def finish_batch(arrays: BatchArrays, now_s: float) -> tuple[int, int, int]:
             arrays.status_counts[entry.status] += 1
             arrays.latency_counts[latency_ms] += entry.status == Status.OK.value
             is_late = entry.arrival_s < entry.deadline_s < now_s and now_s - entry.arrival_s > _MIN_LATE_LATENCY_S
+            is_late &= not entry.is_behind_backlog
             is_expired = now_s - entry.arrival_s > FEED_DEADLINE_S
             missed_count += is_late or is_expired or entry.status == Status.OVERLOADED.value
     batch_socket.send_datagrams(arrays.secure.socket)

@@ -75,7 +75,7 @@ class DetectionService:
         """Return the number of new requests. Call this again at once while `waiting_count` is positive."""
         load = self.load
         now_s = time.monotonic()
-        request_count, event_count, chunk_size, spec_index, longest_wait_s = self._start_batch(
+        request_count, live_count, event_count, chunk_size, spec_index, longest_wait_s = self._start_batch(
             now_s, time.time(), load.frame_duration_s, load.max_wait_s, load.is_saturated(now_s)
         )
         if event_count:
@@ -85,6 +85,7 @@ class DetectionService:
         release_count, missed_count, self.waiting_count = self._finish_batch(time.monotonic())
         load.record_chunk(chunk_size, release_count, missed_count)
         load.record_backlog(longest_wait_s, now_s)
+        load.record_queue(self.waiting_count, live_count - chunk_size, now_s)
         return request_count
 
     def _handle_events(self, event_count: int) -> None:

@@ -35,18 +35,21 @@ _ENTRY_DTYPE = build_dtype(
     sequence=np.int64,
     model_version=np.int64,
     timely_pass=np.int64,  # the latest pass in which it waited among the timely releases
+    backlog_pass=np.int64,  # the latest pass in which it belonged to its session's backlog
     session_id=np.int32,
     body_bytes=np.int32,
     chunk_row=np.int32,
     state=np.uint8,
     status=np.uint8,
     is_in_order=np.bool_,  # no later release of its session had arrived before it
+    is_behind_backlog=np.bool_,  # it has waited for a late release of its session
 )
 _COUNTS_DTYPE = build_dtype(
     entry_count=np.int64,
     pass_number=np.int64,
     # Of the current pass.
     event_count=np.int64,
+    live_count=np.int64,  # of the new releases, those that arrived before their deadline
     chunk_size=np.int64,
     spec_index=np.int64,  # of the chunk
 )

@@ -1,16 +1,14 @@
 """Which queued releases the next chunk runs, and which are refused. No I/O.
 
-Each pass visits the queue three times, by arrival:
+The head takes a session's releases only in order, so a late release and all that follow it form the session's
+backlog. Each pass fills the chunk in this order, and by arrival within each step:
 
 1. The edge's own district's releases that can still be on time, behind those that the pass has already counted.
-2. The same for other districts' sessions, standby sessions, and those with a late release.
-3. All others, which only the feed needs. They fill the rest of the chunk, and wait for up to FEED_DEADLINE_S.
+2. The same for other districts' and standby sessions, and each short backlog that ends with a timely release.
+3. The other backlogs, which wait for up to FEED_DEADLINE_S. Each runs whole, so that its camera is on time again.
 
-The head takes a session's releases only in order. So a timely release waits behind a late one of its session, for up
-to half of its time. If it then goes first, the earlier ones are refused.
-
-A saturated worker lets no late release wait, and refuses a timely one as soon as it cannot be served within its
-deadline and `max_wait_s`.
+A saturated worker keeps no backlog: a timely release goes first, and the earlier ones are refused. It also refuses a
+timely release as soon as that cannot be served within its deadline and `max_wait_s`.
 """
 
 from typing import NamedTuple
@@ -30,6 +28,8 @@ _CHUNK_DURATION_S = 0.002
 # Refusals after the deadline per pass, in chunk sizes, since sending a whole burst's would delay timely releases.
 _LATE_REFUSAL_FACTOR = 2
 _BUSY_LATE_REFUSAL_FACTOR = 0.25  # if those have filled the chunk
+# A backlog of up to this many releases is short. Jitter or a pause of the worker causes it, and not a stalled link.
+_MAX_SHORT_BACKLOG_COUNT = 3
 
 
 class Limits(NamedTuple):
@@ -85,7 +85,7 @@ def _take_release(arrays: SchedulerArrays, slot: int, now_s: float) -> None:
         _add_to_chunk(arrays, slot)
     elif relation == admission.REPEATED:
         entry.state = request_queue.REPEATED
-    elif entry.is_in_order:  # a timely release has gone first
+    elif entry.is_in_order:  # a saturated worker has run a later release
         set_status(entry, Status.DEADLINE.value)
     else:
         entry.state = request_queue.REORDERED
@@ -93,10 +93,28 @@ def _take_release(arrays: SchedulerArrays, slot: int, now_s: float) -> None:
 
 
 @compile_inline
-def _must_go_first(entry: Record, position: int, limits: Limits, now_s: float) -> bool:
-    remaining_s = entry.deadline_s - now_s
-    is_far_behind = position * limits.frame_duration_s > max(_CHUNK_DURATION_S, remaining_s / 2)
-    return bool(is_far_behind and (limits.is_saturated or now_s - entry.arrival_s > remaining_s))
+def _is_late(entry: Record, wait_s: float, now_s: float) -> bool:
+    return bool(now_s + wait_s + _CHUNK_DURATION_S > entry.deadline_s)
+
+
+@compile_inline
+def _add_to_backlog(session: Record, entry: Record, pass_number: int, is_late: bool) -> None:
+    if session.backlog_pass != pass_number:
+        session.backlog_pass = pass_number
+        session.backlog_count = 0
+    else:
+        entry.is_behind_backlog = True
+    session.backlog_count += 1
+    session.has_timely_end = not is_late
+    entry.backlog_pass = pass_number
+
+
+@compile_inline
+def _is_backlog_urgent(session: Record, entry: Record, position: int, limits: Limits, now_s: float) -> bool:
+    """Return whether `entry`, which is in the backlog of `session`, ranks as a timely release."""
+    if limits.is_saturated:
+        return position * limits.frame_duration_s > max(_CHUNK_DURATION_S, (entry.deadline_s - now_s) / 2)
+    return bool(session.has_timely_end and session.backlog_count <= _MAX_SHORT_BACKLOG_COUNT)
 
 
 @compile_inline
@@ -104,24 +122,29 @@ def _take_timely_releases(arrays: SchedulerArrays, limits: Limits, max_chunk_siz
     """Return the longest time for which a timely release has waited that the chunk has no room for, or 0."""
     queue = arrays.queue
     counts = queue.counts[0]
+    pass_number = counts.pass_number
     timely_count = 0
     longest_wait_s = 0.0
     for is_second_visit in (False, True):
         for position in range(counts.entry_count):
             slot = queue.slots[position]
             entry = queue.entries[slot]
+            if entry.state != WAITING or entry.timely_pass == pass_number:
+                continue
             session = arrays.sessions[entry.session_id]
-            is_behind_late = session.late_pass == counts.pass_number
-            is_secondary = session.is_from_other_district or session.is_standby or is_behind_late
-            if entry.state != WAITING or entry.timely_pass == counts.pass_number or is_secondary != is_second_visit:
-                continue
             wait_s = timely_count * limits.frame_duration_s
-            if now_s + wait_s + _CHUNK_DURATION_S > entry.deadline_s:
-                if entry.sequence > session.last_sequence:
-                    session.late_pass = counts.pass_number
-                continue
-            if is_behind_late and not _must_go_first(entry, position, limits, now_s):
-                continue
+            is_late = _is_late(entry, wait_s, now_s)
+            is_in_backlog = entry.backlog_pass == pass_number
+            if not is_second_visit:
+                is_new = entry.sequence > session.last_sequence  # the head runs no retry and no reordered release
+                if is_new and (is_late or session.backlog_pass == pass_number):
+                    _add_to_backlog(session, entry, pass_number, is_late)
+                if is_late or entry.backlog_pass == pass_number or session.is_from_other_district or session.is_standby:
+                    continue
+            else:
+                is_deferred = is_in_backlog and not _is_backlog_urgent(session, entry, position, limits, now_s)
+                if is_deferred or (is_late and (limits.is_saturated or entry.sequence <= session.last_sequence)):
+                    continue
             timely_count += 1
             if counts.chunk_size < max_chunk_size:
                 _take_release(arrays, slot, now_s)
@@ -130,33 +153,49 @@ def _take_timely_releases(arrays: SchedulerArrays, limits: Limits, max_chunk_siz
                 set_status(entry, Status.OVERLOADED.value)
                 timely_count -= 1
             else:
-                entry.timely_pass = counts.pass_number
-                if not is_behind_late:  # its wait is no sign of an overload
+                entry.timely_pass = pass_number
+                if not is_in_backlog:  # its wait is no sign of an overload
                     longest_wait_s = max(longest_wait_s, now_s - entry.arrival_s)
     return longest_wait_s
 
 
 @compile_inline
-def _take_late_releases(arrays: SchedulerArrays, limits: Limits, max_chunk_size: int, now_s: float) -> None:
+def _take_backlogs(arrays: SchedulerArrays, max_chunk_size: int, now_s: float) -> None:
+    """The oldest backlogs reserve the chunk's free rows. Only the last of them may not fit."""
     queue = arrays.queue
     counts = queue.counts[0]
-    factor = _LATE_REFUSAL_FACTOR if counts.chunk_size < max_chunk_size else _BUSY_LATE_REFUSAL_FACTOR
-    waiting_count = refused_count = 0
+    free_row_count = max_chunk_size - counts.chunk_size
+    for slot in queue.slots[: counts.entry_count]:
+        if counts.chunk_size == max_chunk_size:
+            return
+        entry = queue.entries[slot]
+        if entry.state != WAITING or now_s - entry.arrival_s > FEED_DEADLINE_S:
+            continue
+        session = arrays.sessions[entry.session_id]
+        if session.reserved_pass != counts.pass_number and free_row_count > 0:
+            session.reserved_pass = counts.pass_number
+            free_row_count -= session.backlog_count if session.backlog_pass == counts.pass_number else 1
+        if session.reserved_pass == counts.pass_number:
+            _take_release(arrays, slot, now_s)
+
+
+@compile_inline
+def _refuse_late_releases(arrays: SchedulerArrays, is_refusing: bool, max_late_count: float, now_s: float) -> None:
+    """Refuse the releases that have expired, and with `is_refusing` all that do not wait as timely ones."""
+    queue = arrays.queue
+    counts = queue.counts[0]
+    waiting_count = late_count = 0
     for slot in queue.slots[: counts.entry_count]:
         entry = queue.entries[slot]
         if entry.state != WAITING:
             continue
-        is_refusable = limits.is_saturated and entry.timely_pass != counts.pass_number
-        has_room = counts.chunk_size < max_chunk_size and not limits.has_unread_requests
-        if is_refusable and not has_room and now_s < entry.deadline_s:
+        is_refused = is_refusing and entry.timely_pass != counts.pass_number
+        if is_refused and now_s < entry.deadline_s:
             set_status(entry, Status.OVERLOADED.value)
-        elif refused_count < factor * max_chunk_size:
-            if now_s - entry.arrival_s > FEED_DEADLINE_S or (is_refusable and not has_room):
-                set_status(entry, Status.DEADLINE.value)
-            elif has_room:
-                _take_release(arrays, slot, now_s)
-            refused_count += entry.state not in (WAITING, request_queue.IN_CHUNK)
-        if entry.state == WAITING and waiting_count == MAX_WAITING_COUNT:
+        elif (is_refused or now_s - entry.arrival_s > FEED_DEADLINE_S) and late_count < max_late_count:
+            set_status(entry, Status.DEADLINE.value)
+            late_count += 1
+        elif waiting_count == MAX_WAITING_COUNT:
             set_status(entry, Status.OVERLOADED.value)
         waiting_count += entry.state == WAITING
 
@@ -169,5 +208,9 @@ def select_chunk(arrays: SchedulerArrays, limits: Limits, now_s: float) -> float
     counts.chunk_size = 0
     max_chunk_size = min(len(arrays.chunk.session_ids), int(np.ceil(_CHUNK_DURATION_S / limits.frame_duration_s)))
     longest_wait_s = _take_timely_releases(arrays, limits, max_chunk_size, now_s)
-    _take_late_releases(arrays, limits, max_chunk_size, now_s)
+    refusal_factor = _LATE_REFUSAL_FACTOR if counts.chunk_size < max_chunk_size else _BUSY_LATE_REFUSAL_FACTOR
+    if not limits.has_unread_requests:
+        _take_backlogs(arrays, max_chunk_size, now_s)
+    is_refusing = limits.is_saturated and (counts.chunk_size == max_chunk_size or limits.has_unread_requests)
+    _refuse_late_releases(arrays, is_refusing, refusal_factor * max_chunk_size, now_s)
     return longest_wait_s

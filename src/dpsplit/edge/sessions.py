@@ -42,8 +42,11 @@ _RECORD_DTYPE = np.dtype(
         ("highest_sequence", np.int64),  # of the valid releases that have arrived
         ("last_arrival_s", np.float64),  # this and the next: see admission.compute_deadline
         ("deadline_offset_s", np.float64),
-        ("late_pass", np.int64),  # the scheduler's latest pass in which a late release of this session waited
-        ("skipped_pass", np.int64),  # the same for a release of another specification than the chunk's
+        ("backlog_pass", np.int64),  # the scheduler's latest pass in which the session had a backlog
+        ("backlog_count", np.int32),  # its length
+        ("has_timely_end", np.bool_),  # its newest release could still be on time
+        ("reserved_pass", np.int64),  # the latest pass that reserved rows of the chunk for that backlog
+        ("skipped_pass", np.int64),  # the latest pass that skipped a release of another specification than the chunk's
         ("fps", np.float64),
         ("start_s", np.float64),
         ("measured_frame_rate", np.float64),  # of the requests in the previous rate window

@@ -83,6 +83,8 @@ def add_releases(
         reply = output.replies[row, : output.reply_sizes[row]]
         recent_replies.store_reply(arrays.replies, session_id, sequence, reply)
         payload = releases.payloads[row, : find_level(levels, releases.costs[row]).slot_count * index_size_bytes]
+        if sequence > session.first_sequence and frame_gaps.follows_lost_releases(session, sequence):
+            arrays.streams.totals[session_id].last_gap_time_s = time_s
         frame_gaps.add_release(session, sequence, payload, index_size_bytes, missed_index)
         session.has_new_reply = releases.is_counted[row]
         session.has_waiting_frames = True

@@ -1,4 +1,4 @@
-"""Finds the gaps in a camera's video from the reserved cell of missed ticks, which is noised like any other."""
+"""Finds gaps in a camera's frames: lost releases, and missed ticks, whose reserved cell is noised like any other."""
 
 import numpy as np
 
@@ -13,11 +13,18 @@ _MIN_FLAGGED_MISS_COUNT, _WINDOW_RADIUS = 4, 4
 _MIN_GAP_MISS_COUNT = 6
 # Dropout thins out the cells of a long gap, so a wider window that ends at the frame also counts.
 _MIN_WIDE_MISS_COUNT, _WIDE_RADIUS = 16, 12
+_MIN_FLAGGED_LOSS_COUNT = _MIN_FLAGGED_MISS_COUNT  # of consecutive releases that the head has not run
 _HISTORY_LENGTH = 62
 _HISTORY_MASK = 2**_HISTORY_LENGTH - 1
 
 # A session's newest sequence, and bits of which bit i says that the i-th release before it has the cell.
 SESSION_FIELDS = {"newest_sequence": np.int64, "miss_bits": np.int64}
+
+
+@compile_inline
+def follows_lost_releases(session: Record, sequence: int) -> bool:
+    """Return whether the tracks must bridge a gap to reach `sequence`. Call this before `add_release`."""
+    return bool(sequence - session.newest_sequence > _MIN_FLAGGED_LOSS_COUNT)
 
 
 @compile_inline
