@@ -69,6 +69,24 @@ def test_a_broken_history_fails(tmp_path, history, expected):
     assert expected in violation
 
 
+@pytest.mark.parametrize(
+    ("offset_s", "count", "flags", "expected"),
+    [
+        (60, 2, "clock_skew", []),
+        (1, 2, "", []),
+        (60, 2, "takeover", ["has no flag on 2 crossings"]),
+        (-60, 1, "clock_skew", ["lacks 1 crossings", "has no flag on 1 crossings"]),
+    ],
+)
+def test_crossings_of_a_skewed_edge_must_be_stored_and_flagged(tmp_path, offset_s, count, flags, expected):
+    answer = build_answer(60, count, is_final=True)
+    answer.series[0].flags = [flags]
+    fault = FaultRecord("clock_skew", "edge", ["edge-0"], -5, 5, offset_s=offset_s)
+    violations = find_violations(tmp_path, answers=[answer], faults=[fault])
+    assert len(violations) == len(expected)
+    assert all(text in violation for text, violation in zip(expected, violations, strict=True))
+
+
 WIPE, ROLLBACK = (FaultRecord(action, "feed", ["feed-0"], 12, 14) for action in ("wipe_disk", "rollback_disk"))
 EDGE_KILL = FaultRecord("kill", "edge", ["edge-0"], 11, 25)
 EDGE_WIPE = FaultRecord("wipe_disk", "edge", ["edge-0"], 11, 12)

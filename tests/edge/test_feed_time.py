@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from dpsplit.common.errors import UnavailableError
+from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.edge.reporting import edge_feed
 from dpsplit.edge.reporting.exchange import FeedOutput
 from dpsplit.protocol.count_messages import (
@@ -21,35 +21,44 @@ from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.reports import build_crossing, build_summary
 
 START_S = 60 * START_MINUTE
+SERVICE = Endpoint(name="feed", host="127.0.0.1", port=1)
 
 
 class Edge:
     def __init__(self, directory, monkeypatch):
-        self.monotonic_time_s, self.reports, self.feed = 0, [], None
+        self.monotonic_time_s = 0
+        self.wall_time_s = START_S
+        self.sequence = 0
+        self.reports = []
+        self.feed = None
         self._runtime = SimpleNamespace(
-            data_directory=directory, get_wall_time_s=lambda: START_S, emit_event=lambda _: None
+            data_directory=directory, get_wall_time_s=lambda: self.wall_time_s, emit_event=lambda _: None
         )
         monkeypatch.setattr(edge_feed, "time", SimpleNamespace(monotonic=lambda: self.monotonic_time_s))
 
-    async def restart(self):
+    async def restart(self, *, downtime_s=0, is_reboot=False):
         if self.feed:
             empty_report = self.feed._builder.take_report()
             await self.feed._outbox.add_report(empty_report, empty_report, self.feed._encode_context())
             self.feed._outbox.close()
+        self.monotonic_time_s = 0 if is_reboot else self.monotonic_time_s + downtime_s
+        self.wall_time_s += downtime_s
         self.feed = edge_feed.EdgeFeed(self._runtime)
         self.feed._shape_names.update(SHAPE_NAMES)
         await self.feed._load_saved_state()
 
-    def set_time(self, time_s, **fields):
-        """Apply a service's answer, and return the time that the workers then get."""
-        self.feed._apply_response("feed", LivenessResponse(time_s, {}, [], [], **fields), self.monotonic_time_s)
-        return self.monotonic_time_s + self.feed._build_command(needs_snapshot=False).clock_offset_s
-
-    def add_seconds(self, start_s, second_count, **fields):
+    def add_seconds(self, start_s, second_count, *, skew_s=0, **fields):
+        """Count one crossing per second. The service's clock is `skew_s` behind; with None, it does not answer."""
         for time_s in range(start_s, start_s + second_count):
             self.monotonic_time_s += 1
-            self.set_time(time_s + 1)
-            crossing = build_crossing(self.monotonic_time_s, minute=time_s // 60, time_s=time_s)
+            self.wall_time_s = time_s + 1
+            command = self.feed._build_command(needs_snapshot=False)
+            assert self.monotonic_time_s + command.clock_offset_s == self.wall_time_s
+            if skew_s is not None:
+                response = LivenessResponse(self.wall_time_s - skew_s, {}, [], [])
+                self.feed._apply_response(SERVICE, response, self.monotonic_time_s)
+            self.sequence += 1
+            crossing = build_crossing(self.sequence, minute=time_s // 60, time_s=time_s)
             summary = build_summary(time_s, **fields)
             crossings = [crossing] if summary.layout_id else []
             self.feed._add_output(FeedOutput([], CLASS_NAMES, crossings, [summary], [], [], []))
@@ -71,51 +80,82 @@ async def edge(tmp_path, monkeypatch):
     edge.feed._outbox.close()
 
 
+def list_flags(series):
+    return [set(text.split()) for text in series.flags or [""] * 3]
+
+
 @pytest.mark.parametrize("is_restarted", [False, True])
-@pytest.mark.parametrize(("step_s", "expected_flags"), [(-60, ["", "clock_step", ""]), (0, [""] * 3), (30, [""] * 3)])
-async def test_a_minute_that_is_counted_twice_is_flagged(edge, step_s, expected_flags, is_restarted):
-    edge.add_seconds(START_S, 120)
+@pytest.mark.parametrize("step_s", [-60, -2, -1, 0, 30])
+async def test_a_step_of_all_clocks_loses_no_crossing_and_flags_each_repeated_second(edge, step_s, is_restarted):
+    edge.add_seconds(START_S, 115)
     if is_restarted:
         await edge.restart()
-    edge.add_seconds(START_S + 120 + step_s, 120)
+    edge.add_seconds(START_S + 115 + step_s, 30 - min(step_s, 0))
+    edge.feed._builder.is_flushing = True
+    edge.reports.append(edge.feed._builder.take_report())
     series = edge.query_minutes()
-    assert (series.flags or [""] * 3) == expected_flags
-    assert step_s >= 0 or series.flagged_s[1] >= 57
+    assert sum(series.values) == edge.sequence
+    assert ["clock_step" in flags for flags in list_flags(series)] == [step_s == -60, step_s < 0, False]
+    assert -step_s <= sum(series.flagged_s) <= max(-step_s, 0) + 4
 
 
-async def test_time_in_which_the_edge_was_stopped_is_flagged_when_it_is_repeated(edge, monkeypatch):
-    boot_clock = SimpleNamespace(CLOCK_BOOTTIME=0, clock_gettime=lambda _: edge.monotonic_time_s)
-    monkeypatch.setattr("dpsplit.edge.reporting.saved_context.time", boot_clock)
+@pytest.mark.parametrize("skew_s", [-60, -3, -1, 1, 3, 60])
+async def test_a_skewed_edge_dates_by_its_own_clock_and_flags_its_counts(edge, skew_s):
+    edge.add_seconds(START_S, 60, skew_s=skew_s)
+    edge.add_seconds(START_S + 60, 60)  # the service's clock has stepped
+    series = edge.query_minutes()
+    assert series.values == [60, 60, None]
+    assert (series.flagged_s, series.flags) == (([60, 0, 0], ["clock_skew", "", ""]) if abs(skew_s) > 2 else ([], []))
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("step_s", [0, 60])
+async def test_a_step_is_flagged_while_no_service_answers(edge, step_s, is_restarted):
     edge.add_seconds(START_S, 60)
-    await edge.feed._write_report()
-    edge.feed._outbox.close()
-    edge.feed, edge.monotonic_time_s = None, edge.monotonic_time_s + 60  # another edge counts the camera meanwhile
-    await edge.restart()
+    if is_restarted:
+        await edge.restart()
+    edge.add_seconds(START_S + 60 + step_s, 60, skew_s=None)
+    assert edge.query_minutes().flagged_s == ([0, 0, 60] if step_s else [])
+
+
+async def test_counts_after_a_reboot_are_flagged_until_a_service_confirms_the_clock(edge):
+    edge.add_seconds(START_S, 30)
+    await edge.restart(downtime_s=30, is_reboot=True)
+    edge.add_seconds(START_S + 60, 20, skew_s=None)
+    edge.add_seconds(START_S + 80, 100)
+    series = edge.query_minutes()
+    assert (series.values, series.flagged_s, series.flags) == ([30, 60, 60], [0, 20, 0], ["", "clock_skew", ""])
+
+
+@pytest.mark.parametrize("is_reboot", [False, True])
+async def test_time_in_which_the_edge_was_stopped_is_flagged_when_it_is_repeated(edge, is_reboot):
+    edge.add_seconds(START_S, 60)
+    await edge.restart(downtime_s=60, is_reboot=is_reboot)  # another edge counts the camera meanwhile
     edge.add_seconds(START_S + 120, 10)
     edge.add_seconds(START_S + 60, 60)
     assert edge.query_minutes().flagged_s[:2] == [0, 60]
 
 
-async def test_a_reboot_with_a_fast_clock_flags_none_of_the_time_that_it_has_skipped(edge, monkeypatch):
+async def test_a_reboot_with_a_fast_clock_does_not_flag_the_skipped_day_as_repeated(edge):
     edge.add_seconds(START_S, 10)
-    await reboot_edge(edge, monkeypatch, START_S + 86400)
-    edge.set_time(round(edge.monotonic_time_s + edge.feed._build_command(needs_snapshot=False).clock_offset_s))
-    edge.add_seconds(START_S + 60, 60)
-    assert not edge.query_minutes().flags
+    await edge.restart(downtime_s=86400, is_reboot=True)
+    edge.add_seconds(START_S + 86410, 5, skew_s=86400)
+    edge.add_seconds(START_S + 60, 120)
+    assert list_flags(edge.query_minutes()) == [set(), {"clock_skew"}, set()]
 
 
-@pytest.mark.xfail(reason="bug 720: an edge knows no time from before its disk", raises=OpenBugError)
 async def test_a_new_edge_flags_repeated_time_from_before_its_first_start(edge):
-    edge.add_seconds(START_S + 120, 10)
-    edge.add_seconds(START_S, 60)
-    with expect_open_bug():
-        assert edge.query_minutes().flagged_s[:1] == [60]
+    edge.add_seconds(START_S, 10)
+    edge.add_seconds(START_S - 600, 60)
+    with open_service() as service:
+        service.store_reports(edge.list_numbered_reports())
+        assert service.query_gate(-10, -9).flagged_s == [60]
 
 
-@pytest.mark.xfail(reason="bug 720: an edge does not flag the time of a reboot of over an hour", raises=OpenBugError)
-async def test_time_of_a_long_reboot_is_flagged_when_it_is_repeated(edge, monkeypatch):
+@pytest.mark.xfail(reason="bug 720: an edge presumes only one hour of other edges' counts", raises=OpenBugError)
+async def test_time_of_a_long_reboot_is_flagged_when_it_is_repeated(edge):
     edge.add_seconds(START_S, 60)
-    await reboot_edge(edge, monkeypatch, START_S + 7200)
+    await edge.restart(downtime_s=7200, is_reboot=True)
     edge.add_seconds(START_S + 7260, 10)
     edge.add_seconds(START_S + 120, 60)
     series = edge.query_minutes()
@@ -124,31 +164,13 @@ async def test_time_of_a_long_reboot_is_flagged_when_it_is_repeated(edge, monkey
         assert series.flagged_s[2:] == [60]
 
 
-@pytest.mark.xfail(reason="bug 720: a step back of up to 2.5 s has no flag", raises=OpenBugError)
-async def test_a_short_step_back_is_flagged(edge):
-    edge.add_seconds(START_S, 30)
-    edge.add_seconds(START_S + 28, 32)
-    series = edge.query_minutes()
-    assert (series.values[0], series.observed_s[0]) == (62, 60)
-    with expect_open_bug():
-        assert series.flags[:1] == ["clock_step"]
-
-
-@pytest.mark.xfail(reason="bug 720: a repeated minute has the crossings of both passes", raises=OpenBugError)
-async def test_one_crossing_per_second_gives_counts_that_equal_the_observed_time_after_a_step_back(edge):
-    edge.add_seconds(START_S, 120)
-    edge.add_seconds(START_S + 60, 120)
-    series = edge.query_minutes()
-    assert series.values[0] == series.observed_s[0] == 60
-    with expect_open_bug():
-        assert series.values == series.observed_s
-
-
-async def test_a_restarted_edge_keeps_its_time_until_that_of_the_service_has_settled(edge):
-    edge.set_time(START_S)
-    await edge.restart()
-    assert edge.set_time(START_S + 600, is_time_settled=False) == pytest.approx(START_S, abs=60)
-    assert edge.set_time(START_S + 600) == START_S + 600
+async def test_a_time_before_1970_is_counted_in_minute_0(edge):
+    edge.add_seconds(-86400, 10, skew_s=-86400)
+    with open_service() as service:
+        service.store_reports(edge.list_numbered_reports())
+        series = service.query_gate(-START_MINUTE, 1 - START_MINUTE)
+    assert series.values == [10]
+    assert "clock_skew" in series.flags[0]
 
 
 @pytest.mark.parametrize(("duration_s", "expected_move_count"), [(70, 1), (100, 2)])
@@ -197,97 +219,13 @@ async def test_a_cover_that_ends_and_recurs_during_the_only_services_outage_is_a
 
 async def test_time_at_another_edge_ends_no_flag_and_an_end_flags_no_second(edge):
     edge.add_seconds(START_S, 20)
+    edge.monotonic_time_s += 40
     edge.add_seconds(START_S + 60, 20)
     assert not any(map(list_flag_ends, edge.reports))
     edge.add_seconds(START_S + 80, 100)
     ends = [item for report in edge.reports for item in list_flag_ends(report)]
     assert ends == [("camera", flag, START_S + 90) for flag in TEMPORARY_FLAGS]
     assert not edge.query_minutes().flagged_s and edge.query_minutes().observed_s == [20, 60, 60]
-
-
-async def reboot_edge(edge, monkeypatch, wall_time_s):
-    await edge.feed._write_report()
-    edge.feed._outbox.close()
-    monkeypatch.setattr("dpsplit.edge.reporting.saved_context._read_boot_id", lambda: f"boot at {wall_time_s}")
-    edge.feed._runtime.get_wall_time_s, edge.feed = lambda: wall_time_s, None
-    await edge.restart()
-
-
-async def count_in_outage(edge, second_count):
-    """Count one crossing and two occupants in each second of the edge's own time."""
-    for _ in range(second_count):
-        time_s = round(edge.monotonic_time_s + edge.feed._build_command(needs_snapshot=False).clock_offset_s)
-        edge.monotonic_time_s += 1
-        crossing = build_crossing(100 * edge.monotonic_time_s, minute=time_s // 60, time_s=time_s + 0.5)
-        summary = build_summary(time_s, occupancies=[(0, 0, 20, 2)])
-        edge.feed._add_output(FeedOutput([], CLASS_NAMES, [crossing], [summary], [], [], []))
-        await edge.feed._write_report()
-
-
-async def read_minutes(edge):
-    with open_service() as service:
-        service.store_reports((await edge.feed._read_reports(ReadReportsRequest(target_size_bytes=2**22))).reports)
-        series = service.query_series(-(10**7), 0, 1, 2, 10**7)
-        return series["gate", "pedestrian"], series["left", "pedestrian"]
-
-
-@pytest.mark.parametrize("is_restarted", [False, True])
-@pytest.mark.parametrize("error_s", [0, -3600, -17, 1234])
-async def test_an_edge_that_reboots_with_a_reset_clock_keeps_the_feed_s_time(edge, monkeypatch, error_s, is_restarted):
-    async def restart_edge():
-        if is_restarted:
-            await edge.restart()
-
-    boot_clock = SimpleNamespace(CLOCK_BOOTTIME=0, clock_gettime=lambda _: edge.monotonic_time_s)
-    monkeypatch.setattr("dpsplit.edge.reporting.saved_context.time", boot_clock)
-    monkeypatch.setattr("dpsplit.edge.reporting.report_dates._MAX_READ_DELAY_S", 0.01)
-    edge.set_time(START_S)
-    await reboot_edge(edge, monkeypatch, START_S + 40 + error_s)
-    await count_in_outage(edge, 15)
-    await restart_edge()
-    await count_in_outage(edge, 15)
-    with pytest.raises(UnavailableError, match="waits for a feed service's time"):
-        await read_minutes(edge)
-    edge.set_time(START_S + 9000, is_time_settled=False)
-    edge.set_time(START_S + 70)
-    await count_in_outage(edge, 5)
-    await restart_edge()
-    line, zone = await read_minutes(edge)
-    assert line.values == [None, 20, 15, None] and line.observed_s == [0, 20, 15, 0] and not line.flags
-    assert zone.values == [None, 2, 2, None]
-
-
-@pytest.mark.xfail(reason="bug 212: nothing dates the counts between two reboots in one outage", raises=OpenBugError)
-async def test_an_edge_that_reboots_twice_in_an_outage_keeps_the_feed_s_time(edge, monkeypatch):
-    edge.set_time(START_S)
-    await reboot_edge(edge, monkeypatch, START_S - 3600)
-    await count_in_outage(edge, 5)
-    await reboot_edge(edge, monkeypatch, START_S + 50)
-    edge.set_time(START_S + 50)
-    line, _ = await read_minutes(edge)
-    assert sum(filter(None, line.values)) == 5
-    with expect_open_bug():
-        assert line.values == [None, 5, None, None]
-
-
-@pytest.mark.xfail(reason="bug 212: a service that only reads gives a rebooted edge no time", raises=OpenBugError)
-async def test_a_service_that_only_reads_gets_the_right_dates_from_a_rebooted_edge(edge, monkeypatch):
-    edge.set_time(START_S)
-    await reboot_edge(edge, monkeypatch, START_S - 3600)
-    await count_in_outage(edge, 5)
-    monkeypatch.setattr("dpsplit.edge.reporting.report_dates._DATING_TIMEOUT_S", -1)
-    line, _ = await read_minutes(edge)
-    assert sum(filter(None, line.values)) == 5
-    with expect_open_bug():
-        assert line.values == [None, 5, None, None]
-
-
-async def test_a_service_that_only_reads_gets_the_reports_of_a_rebooted_edge_after_a_timeout(edge, monkeypatch):
-    edge.set_time(START_S)
-    await reboot_edge(edge, monkeypatch, START_S + 10)
-    await count_in_outage(edge, 5)
-    monkeypatch.setattr("dpsplit.edge.reporting.report_dates._DATING_TIMEOUT_S", -1)
-    assert (await read_minutes(edge))[0].values == [None, 5, None, None]
 
 
 async def test_a_report_stays_granted_to_a_stopped_publisher_across_restarts(edge):

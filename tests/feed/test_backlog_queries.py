@@ -14,11 +14,10 @@ from hypothesis import strategies as st
 from msgspec import structs
 
 from dpsplit.common.errors import UnavailableError
-from dpsplit.edge.reporting.report_dates import ReportDates
 from dpsplit.edge.reporting.report_log import ReportLog
 from dpsplit.edge.reporting.report_outbox import ReportOutbox
 from dpsplit.protocol.control_room_messages import QUERY_COUNTS, CountsRequest
-from dpsplit.protocol.count_messages import ReadReportsRequest, decompress_report
+from dpsplit.protocol.count_messages import NumberedReport, ReadReportsRequest
 from tests.feed.test_lost_disks import SERVICE_NAMES
 from tests.feed.test_state import Edge
 from tests.support.control_room import ControlRoom, poll_until
@@ -60,19 +59,14 @@ def test_an_edge_states_no_minute_for_the_reports_of_an_earlier_release(tmp_path
         assert log.read_reports(ReadReportsRequest(target_size_bytes=1)).first_unread_minute == 0
 
 
-async def test_the_first_minute_includes_reports_in_memory_and_corrected_dates(tmp_path):
+async def test_the_first_minute_includes_reports_in_memory(tmp_path):
     (report,) = write_reports(tmp_path / "other", 2, [7])
     write_reports(tmp_path, 1, [9, 9])
     with contextlib.closing(ReportOutbox(tmp_path)) as outbox:
         await outbox.read_saved_state()
-        outbox.queue_report(decompress_report(report.content))
+        outbox._unwritten_reports.append(NumberedReport(outbox.run_id, 1, report.content))
         request = ReadReportsRequest(target_size_bytes=1, stored_numbers={})
         await poll_until(lambda: outbox.read_reports(request), lambda response: response.first_unread_minute == 7, 20)
-    dates = ReportDates()
-    dates.undated_run_ids = [1]
-    assert dates.shift_first_minute(7) == 0
-    dates.date_runs(-61, 1)
-    assert dates.shift_first_minute(7) == 5
 
 
 def slow_down_reads(handler):

@@ -45,7 +45,7 @@ async def test_a_late_liveness_report_replaces_no_newer_state(room):
     async def send_report(age_s):
         time_s = time.time() - age_s
         stream = StreamLiveness("camera", 1, time_s, time_s, 10, 1, "clear", "", False, 1, 10)
-        report = LivenessReport(1, time_s, time_s, None, [stream], [], uptime_s=100 - age_s)
+        report = LivenessReport(1, 0, None, [stream], [], uptime_s=100 - age_s)
         await edge.client.call_method(room.configuration.feed_services[0], REPORT_LIVENESS, report, timeout_s=30)
         return time_s
 
@@ -67,7 +67,7 @@ async def test_a_late_liveness_report_of_an_earlier_run_records_no_restart(room,
     edge, results = room.build_runtime(Role.EDGE, "edge-0"), []
     for run_id, uptime_s, _ in reports:
         await asyncio.sleep(0.05)
-        report = LivenessReport(run_id, time.time(), time.time(), None, [], [], uptime_s=uptime_s)
+        report = LivenessReport(run_id, 0, None, [], [], uptime_s=uptime_s)
         try:
             await edge.client.call_method(room.configuration.feed_services[0], REPORT_LIVENESS, report, timeout_s=30)
             results.append(True)
@@ -97,31 +97,17 @@ async def test_unread_reports_arrive_after_later_ones_that_an_edge_served_from_m
         await poll_until(room.count_crossings, lambda count: count == 3, 40)
 
 
-async def test_an_edge_with_a_wrong_clock_keeps_the_feed_s_time_across_a_restart_in_an_outage(room):
-    async with room.run_scripted_edge() as worker:
-        worker.add_frames(WALK)
-        await poll_until(room.count_crossings)
-    await room.kill_server()
-    start_minute, worker = int(time.time() // 60) - 5, ScriptedWorker(sequence=5000)
-    async with room.run_scripted_edge(worker=worker, get_wall_time_s=lambda: time.time() - 3600):
-        worker.add_frames(WALK)
-        await room.start_server()
-        await poll_until(room.count_crossings, lambda count: count == 2)
-    response = await room.call_method(messages.QUERY_COUNTS, messages.CountsRequest([0, start_minute], "camera"))
-    assert {series.values[0] for series in response.series} == {None}
-
-
-async def test_a_service_whose_disk_hangs_is_unhealthy(monkeypatch):
+async def test_a_service_whose_disk_hangs_is_unhealthy(monkeypatch, tmp_path):
     monkeypatch.setattr(state_thread, "_MIN_HANG_DURATION_S", 0, raising=False)
     has_started, is_released = threading.Event(), threading.Event()
     with ThreadPoolExecutor(1) as executor:
         thread = state_thread.StateThread(SimpleNamespace(table=CameraTable({}, 0)), executor)
-        runtime = SimpleNamespace(name="feed", configuration=SimpleNamespace(feed=None))
+        runtime = SimpleNamespace(name="feed", data_directory=tmp_path, configuration=SimpleNamespace(feed=None))
         task = asyncio.create_task(thread.run_function(lambda: (has_started.set(), is_released.wait())))
         await asyncio.to_thread(has_started.wait)
         try:
             with pytest.raises(UnavailableError, match="has not answered"):
-                await server._FeedService(runtime, thread, None, None)._check_health()
+                await server._FeedService(runtime, thread, None)._check_health()
         finally:
             is_released.set()
             await task

@@ -11,7 +11,7 @@ from dpsplit.common.errors import UnavailableError
 from dpsplit.feed import database
 from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.protocol.camera_layout import CameraLayout, Line
-from dpsplit.protocol.control_room_messages import GET_LAYOUTS, QUERY_COUNTS, CountsRequest, LayoutsRequest
+from dpsplit.protocol.control_room_messages import GET_LAYOUTS, LayoutsRequest
 from dpsplit.protocol.feed_messages import REPORT_LIVENESS
 from dpsplit.protocol.identity import Role
 from tests.feed.test_peers import CutNetwork, run_first_service
@@ -132,26 +132,3 @@ async def test_an_edge_that_starts_without_a_service_uses_the_newer_lines(room):
     assert layout in (LAYOUT, NEW_LAYOUT)
     with expect_open_bug():
         assert layout == NEW_LAYOUT
-
-
-@pytest.mark.parametrize(("step_s", "expected_flags"), [(0, []), (3600, ["clock_step"])])
-async def test_an_edge_flags_repeated_time_that_only_a_service_knows(room, step_s, expected_flags):
-    async def fetch_series():
-        worker.add_frames(WALK)
-        return (await room.call_method(QUERY_COUNTS, CountsRequest([0, 2**30], "camera"))).series
-
-    await room.kill_server(name="second")
-    start_s = time.time()
-    async with room.run_scripted_edge("edge-1"), room.run_scripted_edge():
-        ((first_s, last_s),) = await poll_until(
-            lambda: asyncio.to_thread(execute_statement, room, "SELECT * FROM time_spans")
-        )
-    assert start_s - 1 <= first_s <= last_s <= time.time() + 1
-    await room.kill_server()
-    execute_statement(room, "UPDATE time_spans SET end_s = end_s + ?", step_s)  # as if the clock had stepped back since
-    await room.start_server()
-    async with room.run_scripted_edge(network=(network := ReportCounter())) as worker:
-        async with room.run_scripted_edge("edge-1", has_layout=False):
-            await network.wait_for_reports()
-        series, *_ = await poll_until(fetch_series, lambda items: items and items[0].observed_s[0])
-    assert [flag for flag in "".join(series.flags or []).split() if flag == "clock_step"] == expected_flags

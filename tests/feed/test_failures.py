@@ -190,15 +190,6 @@ async def test_a_start_on_a_full_disk_exits_with_status_1_and_a_damaged_file_wit
     assert await run_service("unlimited") == 2
 
 
-async def test_an_edge_with_a_wrong_clock_counts_in_the_time_of_the_service(room):
-    start_minute = int(time.time() // 60)
-    async with room.run_scripted_edge(get_wall_time_s=lambda: time.time() - 7200) as worker:
-        worker.add_frames(WALK)
-        await poll_until(room.count_crossings)
-    request = messages.CountsRequest([start_minute - 1, int(time.time() // 60) + 1], "camera")
-    assert (await room.call_method(messages.QUERY_COUNTS, request)).series[0].values == [1]
-
-
 async def test_a_device_reads_only_its_own_feed_and_only_until_it_is_revoked(room):
     await room.enroll_devices("other", "stolen")
     await room.run_command("revoke", "stolen")

@@ -14,7 +14,7 @@ async def test_query_that_waited_beyond_its_timeout_is_refused_without_running(t
     monkeypatch.setattr(server, "time", clock)
     state_thread = SimpleNamespace(state=SimpleNamespace(table=CameraTable({}, 0)))
     runtime = SimpleNamespace(name="feed", data_directory=tmp_path, configuration=SimpleNamespace(feed=None))
-    service = server._FeedService(runtime, state_thread, None, None)
+    service = server._FeedService(runtime, state_thread, None)
     slot_count = server._MAX_CONCURRENT_QUERY_COUNT
     tasks = [asyncio.create_task(service._read_database(lambda _: is_released.wait())) for _ in range(slot_count + 1)]
     await asyncio.sleep(0)

@@ -388,6 +388,30 @@ def test_a_wrong_clock_deletes_nothing_and_delays_no_later_deletion(service, off
     assert service.query_series(0, 1) == {}
 
 
+@pytest.mark.parametrize("is_new_database", [False, True])
+def test_a_lasting_skew_of_the_service_deletes_nothing(service, is_new_database):
+    service.report_interval(1)
+    if not is_new_database:
+        service.pass_seconds(60)
+    service.time_s += YEAR_S
+    for _ in range(3):
+        with service.state.run_transaction() as now_s:
+            service.state.run_maintenance(now_s, YEAR_S, is_clock_skewed=True)
+    assert service.query_gate().values == [1]
+
+
+def test_counts_of_a_slow_edge_expire_by_their_arrival(service):
+    service.pass_seconds(60)
+    service.advance_time(YEAR_S)
+    service.edge.add_second(60 * START_MINUTE, [1])
+    service.store_reports(service.edge.reports)
+    for _ in range(2):
+        service.advance_time(86400)
+    assert service.query_gate().values == [1]
+    service.advance_time(7200)
+    assert service.query_series(0, 1) == {}
+
+
 def test_a_new_database_that_starts_with_a_wrong_clock_deletes_nothing_later(service):
     service.advance_time(YEAR_S, 1)
     service.pass_seconds(10)

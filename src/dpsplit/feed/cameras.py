@@ -239,7 +239,7 @@ class CameraTable:
             record, account, state = camera.record, camera.account, self._update_state(camera, now_s)
             times_s = record.alert_times_s.values()
             if is_resuming and _is_future(max(record.summary_time_s, *times_s, 0), now_s):
-                continue  # the edges may still correct this service's clock
+                continue  # NTP may still correct this service's clock
             for kind, time_s in camera.acknowledged_at_s.items():
                 is_obsolete = _is_future(time_s, now_s) and kind not in record.alert_times_s and not is_resuming
                 if is_obsolete and record.obsolete_acknowledgements.get(kind) != time_s:

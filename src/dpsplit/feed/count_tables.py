@@ -187,10 +187,12 @@ def archive_counts(connection: sqlite3.Connection, minute: int, on_damage: Calla
 
 
 def delete_expired_counts(connection: sqlite3.Connection, min_hour: int) -> None:
-    """Delete some of the rows of the hours before `min_hour`."""
+    """Delete some of the rows of the hours before `min_hour`, except those whose late reports are newer than that."""
+    connection.execute("DELETE FROM late_hours WHERE time_s < ?", [3600 * min_hour])
+    condition = "hour < ? AND hour NOT IN (SELECT hour FROM late_hours)"
     for table in ("archived_counts", "copied_counts", "coverage"):
         connection.execute(
-            f"DELETE FROM {table} WHERE rowid IN (SELECT rowid FROM {table} WHERE hour < ? LIMIT ?)",
+            f"DELETE FROM {table} WHERE rowid IN (SELECT rowid FROM {table} WHERE {condition} LIMIT ?)",
             [min_hour, DELETION_STEP_ROW_COUNT],
         )
 

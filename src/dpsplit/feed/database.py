@@ -100,8 +100,8 @@ _OPTIONAL_SCHEMA = f"""
     CREATE TABLE IF NOT EXISTS service_outages (start_s REAL, end_s REAL);
     -- `store_entries` has every change of the cameras' setups up to this time.
     CREATE TABLE IF NOT EXISTS setups_time AS SELECT 0.0 AS time_s;
-    -- The latest spans of time in which edges have used this service's time.
-    CREATE TABLE IF NOT EXISTS time_spans (start_s REAL, end_s REAL);
+    -- The hours that have received late reports, each with the retention time of its latest one.
+    CREATE TABLE IF NOT EXISTS late_hours (hour INTEGER PRIMARY KEY, time_s REAL);
 """
 _WRITER_SETTINGS = "PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 8192;"
 

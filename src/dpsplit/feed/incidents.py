@@ -97,11 +97,6 @@ class IncidentLog:
                 description = "The server stopped, and started again."
                 self._add_incident(role, name, _RESTART, description, seen_at_s, max(seen_at_s, start_s))
 
-    def read_answer_times(self, role: Role, excluded_name: str = "") -> dict[str, float]:
-        """Return when each server of `role` last answered."""
-        query = "SELECT name, seen_at_s FROM servers WHERE role = ? AND name != ? AND typeof(seen_at_s) = 'real'"
-        return dict(self._execute(query, [role, excluded_name]))
-
     def record_service_outage(self, start_s: float, end_s: float) -> None:
         """Record a time in which this service has seen no start or end of an incident."""
         self._execute("INSERT INTO service_outages VALUES (?, ?)", [start_s, end_s])

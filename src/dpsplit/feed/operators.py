@@ -8,7 +8,6 @@ from msgspec import Struct, structs
 
 from dpsplit.common.errors import PermissionDeniedError
 from dpsplit.feed.camera_setups import build_action_put
-from dpsplit.feed.clock import FeedClock
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.control_room_messages import TOKEN_PREFIX, OperatorToken, SignInRequest
 from dpsplit.protocol.identity import Identity, Role
@@ -31,12 +30,13 @@ class _TokenRecord(Struct, frozen=True):
 
 
 class OperatorTokens:
-    def __init__(self, runtime: Runtime, store: Store, clock: FeedClock) -> None:
-        self._runtime, self._store, self._clock = runtime, store, clock
+    def __init__(self, runtime: Runtime, store: Store) -> None:
+        self._runtime = runtime
+        self._store = store
 
     async def issue_token(self, operator: Identity, request: Empty) -> OperatorToken:
         """Return the token of a link, and delete some expired tokens."""
-        now_s = self._clock.get_time_s()
+        now_s = self._runtime.get_wall_time_s()
         token = OperatorToken(secrets.token_urlsafe(24), operator.name, now_s + TOKEN_LIFETIME_S)
         record = _TokenRecord(
             operator.name,
@@ -72,7 +72,7 @@ class OperatorTokens:
             or self._runtime.fleet.is_revoked(
                 Identity(Role.OPERATOR, record.operator, record.key_digest, record.may_be_unrecorded)
             )
-            or not 0 < record.expires_at_s - self._clock.get_time_s() < 2 * TOKEN_LIFETIME_S
+            or not 0 < record.expires_at_s - self._runtime.get_wall_time_s() < 2 * TOKEN_LIFETIME_S
         ):
             raise PermissionDeniedError(f"this needs an operator: {_SIGN_IN_STEP}")
         return OperatorToken(token, record.operator, record.expires_at_s)

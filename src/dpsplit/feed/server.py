@@ -21,22 +21,20 @@ from dpsplit.common.errors import DpsplitError, InvalidInputError, PermissionDen
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently, run_with_shutdown, wait_with_timeout
 from dpsplit.configuration.endpoints import FeedServiceEndpoint
-from dpsplit.edge.reporting.time_spans import MAX_CORRECTION_S
 from dpsplit.feed import camera_setups, count_copies, count_queries, count_tables, database, operators
 from dpsplit.feed.camera_copies import READ_CAMERAS, CameraCopies
 from dpsplit.feed.camera_setups import CameraSetup
 from dpsplit.feed.cameras import list_seen_alert_kinds
 from dpsplit.feed.catch_up import CatchUp
-from dpsplit.feed.clock import ClockState, FeedClock
 from dpsplit.feed.count_writer import StoredReport
 from dpsplit.feed.crossing_publisher import CrossingPublisher
+from dpsplit.feed.edge_offsets import EdgeOffsets
 from dpsplit.feed.events import CrossingsStored
 from dpsplit.feed.incidents import IncidentLog
 from dpsplit.feed.label_copy import LabelCopy
 from dpsplit.feed.live_frames import LiveFrames
 from dpsplit.feed.liveness_order import LivenessOrder
 from dpsplit.feed.metrics import FleetCollector
-from dpsplit.feed.peer_clocks import READ_CLOCK, follow_peer_clocks
 from dpsplit.feed.report_queue import ReportQueue
 from dpsplit.feed.server_watch import watch_servers
 from dpsplit.feed.setup_follower import SetupFollower
@@ -82,28 +80,25 @@ _logger = logging.getLogger(__name__)
 
 
 async def run_feed_service(runtime: Runtime) -> None:
-    def is_configured(role: Role, name: str) -> bool:
-        return any(item.name == name for item in runtime.fleet.get_endpoints(role))
-
-    endpoint, clock = runtime.endpoint, FeedClock(runtime.get_wall_time_s, is_configured=is_configured)
+    endpoint = runtime.endpoint
     assert isinstance(endpoint, FeedServiceEndpoint)
     sys.setswitchinterval(_THREAD_SWITCH_INTERVAL_S)
     gc.set_threshold(_GC_THRESHOLD_OBJECT_COUNT)
     with contextlib.ExitStack() as stack:
         stack.enter_context(database.reserve_start_space(runtime.data_directory))
         connection = stack.enter_context(database.open_writer(runtime.data_directory / database.FILE_NAME))
-        state = FeedState(connection, endpoint.retention_days, clock.get_time_s)
-        with contextlib.suppress(DpsplitError), database.run_transaction(connection):  # later polls report damage
-            read_times = state.incidents.read_answer_times
-            clock.expect_votes(read_times(Role.EDGE), read_times(Role.FEED, runtime.name))
+        state = FeedState(connection, endpoint.retention_days, runtime.get_wall_time_s)
         thread = StateThread(state, stack.enter_context(ThreadPoolExecutor(1)))
         async with connect_store(runtime) as store:
-            await _FeedService(runtime, thread, clock, store).serve_forever()
+            await _FeedService(runtime, thread, store).serve_forever()
 
 
 class _FeedService:
-    def __init__(self, runtime: Runtime, thread: StateThread, clock: FeedClock, store: Store) -> None:
-        self._runtime, self._thread, self._clock, self._store = runtime, thread, clock, store
+    def __init__(self, runtime: Runtime, thread: StateThread, store: Store) -> None:
+        self._runtime = runtime
+        self._thread = thread
+        self._store = store
+        self._edge_offsets = EdgeOffsets()
         self._state, self._table = thread.state, thread.state.table
         self._instance_id = secrets.randbits(52)
         self._publisher = CrossingPublisher(thread, self._count_unpublished_crossings)
@@ -114,8 +109,8 @@ class _FeedService:
         self._damage_problem = ""
         # For how long accountants have read the store since this service's read number `_setup_read_count`.
         self._store_outage_s, self._setup_read_count = 0.0, 0
-        self._tokens = operators.OperatorTokens(runtime, store, clock)
         self._labels = LabelCopy(store, runtime.data_directory)
+        self._tokens = operators.OperatorTokens(runtime, store)
         self._live_frames = LiveFrames()
         self._setups = SetupFollower(store, thread, runtime.name)
         self._moved_ids = self._table.list_moved_devices()
@@ -146,7 +141,6 @@ class _FeedService:
             count_messages.READ_INCIDENTS: lambda _, after_id: read(count_copies.read_incidents, after_id),
             count_messages.READ_RELAYED_REPORTS: lambda _, numbers: read(self._read_relayed_reports, numbers),
             READ_CAMERAS: self._camera_copies.read_cameras,
-            READ_CLOCK: self._read_clock,
             count_messages.MERGE_HOUR: self._merge_hour,
             messages.QUERY_COUNTS: self._query_counts,
             messages.LIST_CAMERAS: self._list_cameras,
@@ -166,8 +160,6 @@ class _FeedService:
             self._runtime.emit_event(Ready())
             tasks = run_concurrently(
                 self._maintain_state(),
-                self._keep_time(),
-                follow_peer_clocks(self._runtime, self._clock),
                 self._publisher.run_forever(self._runtime),
                 self._catch_up.recover_grants(),
                 self._follow_accounts(),
@@ -190,11 +182,6 @@ class _FeedService:
         if problem := self._damage_problem or self._setups.problem or self._publisher.problem:
             raise UnavailableError(problem)
         self._check_links()
-        if edge_names := self._clock.list_conflicting_edges():
-            raise UnavailableError(
-                f"{edge_names[0]} follows another feed service's time, which differs from this one's, so cameras' "
-                "states and the dates of counts may be wrong; check the clocks, and the links between the services"
-            )
         if self._store_outage_s > _MAX_LINK_OUTAGE_S and self._setups.read_count == self._setup_read_count:
             raise UnavailableError(
                 "the service cannot read the store, although the accountants can, so lines, acknowledgements and "
@@ -220,16 +207,17 @@ class _FeedService:
         self._thread.check_progress()
         self._liveness_orders[caller.name].accept_report(report.run_id, report.uptime_s, time.monotonic())
         self._camera_copies.record_report(caller.name)
-        self._clock.add_vote(caller.name, report.wall_time_s, report.feed_time_s)
-        time_s, monotonic_time_s = self._clock.get_time_s(), time.monotonic()
-        if report.feed_time_s is not None and abs(report.feed_time_s - time_s) <= MAX_CORRECTION_S:
-            self._state.time_spans.record_time(monotonic_time_s, time_s - monotonic_time_s)
+        if report.clock_offset_s is not None:
+            self._edge_offsets.record_offset(caller.name, report.clock_offset_s)
         for content in report.frame_parts:
             self._live_frames.add_part(decode_message(bytes(content), FramePart))
 
         def add_streams() -> None:
-            now_s = self._clock.get_time_s()
+            now_s = self._state.get_time_s()
             for stream in report.streams:
+                if report.clock_offset_s:  # a camera's state must not depend on its edge's clock
+                    stream.time_s -= report.clock_offset_s
+                    stream.last_release_time_s -= report.clock_offset_s if stream.last_release_time_s else 0
                 self._table.add_stream(caller.name, stream, now_s)
 
         if report.streams:
@@ -242,25 +230,20 @@ class _FeedService:
                     )
                 )
                 self._edge_run_ids[caller.name] = report.run_id
-        edges, services = (self._runtime.fleet.get_endpoints(role) for role in (Role.EDGE, Role.FEED))
-        is_settled = self._clock.is_settled(len(edges), sum(item.name != self._runtime.name for item in services))
-        digests, buckets, age_s = report.layout_digests, None, self._setups.compute_age_s(is_time_settled=is_settled)
+        digests = report.layout_digests
+        buckets = None
+        age_s = self._setups.compute_age_s(is_clock_skewed=self._edge_offsets.is_own_clock_skewed)
         is_newer = report.layouts_age_s > 0 and age_s < report.layouts_age_s + _MAX_REPORT_DELAY_S
         if digests and (self._setups.is_current or is_newer):
             buckets = self._setups.layouts.select_buckets(digests)
         watched_ids = self._live_frames.list_watched_devices(caller.name)
         has_all_moves = caller.name in self._current_edge_names
         moved_ids = self._moved_ids.get(caller.name, [])
-        response = LivenessResponse(
-            self._clock.get_time_s(), buckets, watched_ids, moved_ids, has_all_moves, is_settled
-        )
-        response.later_time_spans = self._state.time_spans.list_later_spans(response.time_s)
+        response = LivenessResponse(self._state.get_time_s(), buckets, watched_ids, moved_ids, has_all_moves)
+        response.edge_offsets_s = self._edge_offsets.list_offsets_s(excluded_name=caller.name)
         if buckets is not None and not self._setups.is_current:
             response.layouts_age_s = age_s
         return response
-
-    async def _read_clock(self, caller: Identity, request: Empty) -> ClockState:
-        return self._clock.get_state()
 
     def _handle_report(self, edge_name: str, stored: StoredReport) -> None:
         if not (count := len(stored.report.crossings)):
@@ -328,7 +311,7 @@ class _FeedService:
     async def _list_cameras(self, caller: Identity, request: messages.CamerasRequest) -> messages.CamerasResponse:
         await self._require_devices(request.device_ids or [])
         await self._camera_copies.wait_until_current()
-        response = await self._thread.run_function(lambda: self._table.list_cameras(request, self._clock.get_time_s()))
+        response = await self._thread.run_function(lambda: self._table.list_cameras(request, self._state.get_time_s()))
         response.may_be_outdated = self._camera_copies.may_be_outdated()
         return response
 
@@ -352,7 +335,7 @@ class _FeedService:
             for name in request.acknowledged_device_ids
         }
         changed_ids = await camera_setups.change_cameras(
-            self._store, operator, request, alerts, self._clock.get_time_s()
+            self._store, operator, request, alerts, self._state.get_time_s()
         )
         if alerts:
             await self._setups.read_setups()
@@ -396,7 +379,7 @@ class _FeedService:
 
     async def _read_accounts(self, device_ids: list[str] | None) -> None:
         accounts = await fetch_device_records(self._runtime, device_ids)
-        await self._thread.run_function(lambda: self._table.set_accounts(accounts, self._clock.get_time_s()))
+        await self._thread.run_function(lambda: self._table.set_accounts(accounts, self._state.get_time_s()))
 
     async def _follow_accounts(self) -> NoReturn:
         """A small fleet's accounts are read every second, and a large one's less often."""
@@ -415,11 +398,6 @@ class _FeedService:
                 )
             await asyncio.sleep(interval_s)
 
-    async def _keep_time(self) -> NoReturn:
-        while True:
-            await asyncio.sleep(_MAINTENANCE_INTERVAL_S)
-            self._clock.update_time()
-
     async def _maintain_state(self) -> None:
         """A pass that starts late shows that this service hung, which no poll of its own could see."""
         previous_s = time.monotonic()
@@ -429,7 +407,8 @@ class _FeedService:
             elapsed_s, previous_s = time.monotonic() - previous_s, time.monotonic()
             if elapsed_s > _MIN_HANG_DURATION_S:
                 self._state.incidents.record_hang(Role.FEED, self._runtime.name, now_s - elapsed_s, now_s)
-            expired_reports = self._state.run_maintenance(now_s, elapsed_s)
+            is_skewed = self._edge_offsets.is_own_clock_skewed
+            expired_reports = self._state.run_maintenance(now_s, elapsed_s, is_clock_skewed=is_skewed)
             self._moved_ids = self._table.list_moved_devices()
             return expired_reports
 

@@ -39,7 +39,7 @@ class SetupFollower:
         self.layouts, self.is_current = LayoutTable(), False
         self.problem = ""  # an error that no retry ends
         self.read_count, self._read_at_s = 0, -math.inf  # the monotonic time at which the last successful read began
-        self._copy_time_s: float | None = None  # the feed's time of the saved layouts, once they are loaded
+        self._copy_time_s: float | None = None  # the wall time of the saved layouts, once they are loaded
         self.is_first_read_done = asyncio.Event()  # also if it has failed
 
     async def run_forever(self) -> None:
@@ -76,10 +76,10 @@ class SetupFollower:
             self.read_count += 1
             return self._setups
 
-    def compute_age_s(self, *, is_time_settled: bool) -> float:
+    def compute_age_s(self, *, is_clock_skewed: bool) -> float:
         """Return an upper bound of the time since the store last had `layouts`."""
         now_s = self._thread.state.get_time_s()
-        if not self.read_count and is_time_settled and self._copy_time_s and self._copy_time_s < now_s:
+        if not self.read_count and not is_clock_skewed and self._copy_time_s and self._copy_time_s < now_s:
             return now_s - self._copy_time_s
         return time.monotonic() - self._read_at_s
 

@@ -9,13 +9,12 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import cast
 
+import numpy as np
 from msgspec import Struct, structs
 
-from dpsplit.edge.reporting.time_spans import TimeSpans
 from dpsplit.feed import count_copies, count_tables
 from dpsplit.feed.camera_setups import CAMERA_PREFIX
 from dpsplit.feed.cameras import ALERT_DESCRIPTIONS, CameraRecord, CameraTable
-from dpsplit.feed.clock import advance_retention_time
 from dpsplit.feed.count_records import SHARD_COUNT
 from dpsplit.feed.count_writer import CountWriter, StoredReport
 from dpsplit.feed.database import run_transaction
@@ -24,6 +23,7 @@ from dpsplit.feed.move_flags import read_move_flags
 from dpsplit.feed.peer_grants import PeerGrants
 from dpsplit.feed.report_gaps import read_gaps
 from dpsplit.feed.report_queue import ReportQueue
+from dpsplit.feed.retention import advance_retention_time
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.control_room_messages import AlertKind
 from dpsplit.protocol.count_messages import (
@@ -40,6 +40,7 @@ from dpsplit.protocol.identity import Role
 
 _MAX_ARCHIVE_DURATION_S = 0.1  # per maintenance pass
 _CLOCK_SETTLING_S = 60
+_MAX_TIMELY_AGE_HOURS = 1  # an older report may have the date of a slow clock
 _SUM_INTERVAL_S = 60  # per shard
 _MAX_LISTED_RUN_COUNT = 100
 _MAX_LOST_GRANT_COUNT = 5
@@ -78,7 +79,6 @@ class FeedState:
             self.unpublished_numbers = self.unpublished_reports.read_first_numbers()  # as of the last commit
             self.gaps = read_gaps(connection)  # likewise
             self.peer_grants = PeerGrants(connection)
-            self.time_spans = TimeSpans(connection.execute("SELECT * FROM time_spans ORDER BY rowid").fetchall())
             (self.database_id,) = connection.execute("SELECT database_id FROM identity").fetchone()
             query = "SELECT substr(key, length(?1) + 1), value FROM store_entries WHERE key GLOB ?1 || '*'"
             rows = connection.execute(query, [CAMERA_PREFIX])
@@ -91,7 +91,7 @@ class FeedState:
         return CountWriter(self.connection)
 
     def get_trusted_time_s(self) -> float:
-        """Return the time by which data expires. Nothing does in a new database, until the edges have had a vote."""
+        """Return the time by which data expires. Nothing does in a new database, until the edges have reported."""
         return min(self.get_time_s(), self._retention_time_s or 0)
 
     def get_min_hour(self) -> int:
@@ -141,6 +141,7 @@ class FeedState:
             )
             for stored in results[-1]:
                 queue_events(stored)
+                self._retain_late_hours(stored)
                 if self.has_peers:
                     crossing_count = 0 if stored.source.should_publish else len(stored.report.crossings)
                     self.relayed_reports.add_report(edge_name, stored.source, crossing_count, self.get_time_s())
@@ -190,16 +191,18 @@ class FeedState:
     def read_run_numbers(self, run_ids: Iterable[int]) -> dict[int, int]:
         return read_run_numbers(self.connection, run_ids)
 
-    def run_maintenance(self, now_s: float, elapsed_s: float) -> list[tuple[str, int]]:
+    def run_maintenance(
+        self, now_s: float, elapsed_s: float, *, is_clock_skewed: bool = False
+    ) -> list[tuple[str, int]]:
         """Update the alerts, and do a bounded amount of summing, archiving and deletion.
+
+        The retention time stands still while `is_clock_skewed`.
 
         Returns:
             The edge and the crossing count of each report that has expired before it was published.
         """
         self.table.update_alerts(now_s)
         self._save_running_time(now_s)
-        self.connection.execute("DELETE FROM time_spans")
-        self.connection.executemany("INSERT INTO time_spans VALUES (?, ?)", self.time_spans.spans)
         self.peer_grants.save_grants()
         self._unsummed_s += elapsed_s
         for _ in range(min(SHARD_COUNT, int(self._unsummed_s * SHARD_COUNT / _SUM_INTERVAL_S))):
@@ -210,16 +213,20 @@ class FeedState:
             count_tables.archive_counts(self.connection, minute, self._record_damage) and time.monotonic() < deadline_s
         ):
             pass
+        if not is_clock_skewed:
+            self._advance_retention_time(now_s, elapsed_s)
+        count_tables.delete_expired_counts(self.connection, self.get_min_hour())
+        self.incidents.delete_expired_incidents(self.get_trusted_time_s() - self._retention_s)
+        self.relayed_reports.delete_expired_reports(self.get_trusted_time_s())
+        return self.unpublished_reports.delete_expired_reports(self.get_trusted_time_s())
+
+    def _advance_retention_time(self, now_s: float, elapsed_s: float) -> None:
         self._running_s += elapsed_s
         if self._retention_time_s is not None:
             self._retention_time_s = advance_retention_time(self._retention_time_s, now_s, elapsed_s)
         elif self._running_s >= _CLOCK_SETTLING_S:
             self._retention_time_s = now_s
         self.connection.execute("UPDATE retention_clock SET time_s = ?", [self._retention_time_s])
-        count_tables.delete_expired_counts(self.connection, self.get_min_hour())
-        self.incidents.delete_expired_incidents(self.get_trusted_time_s() - self._retention_s)
-        self.relayed_reports.delete_expired_reports(self.get_trusted_time_s())
-        return self.unpublished_reports.delete_expired_reports(self.get_trusted_time_s())
 
     def _track_relayed_runs(self, reports: list[NumberedReport]) -> None:
         """Of the relayed reports that the peer does not publish, keep `should_publish` for those that may be ours.
@@ -254,6 +261,13 @@ class FeedState:
             source = structs.replace(source, content=compress_report(select_crossings(stored.report)))
             self.unpublished_reports.add_report(edge_name, source, crossing_count, now_s)
             self.relayed_reports.mark_published(source)
+
+    def _retain_late_hours(self, stored: StoredReport) -> None:
+        """Start the retention of an old hour again, so that an edge's slow clock expires no count."""
+        time_s = self.get_time_s() if self._retention_time_s is None else self._retention_time_s
+        hours = stored.report.streams["minute"] // 60
+        for hour in np.unique(hours[hours < time_s // 3600 - _MAX_TIMELY_AGE_HOURS]).tolist():
+            self.connection.execute("REPLACE INTO late_hours VALUES (?, ?)", [hour, time_s])
 
     def _write_counts(self) -> None:
         self.counts.write_changes(int(self.get_trusted_time_s() - 2 * REPORT_RETENTION_S) // 60)

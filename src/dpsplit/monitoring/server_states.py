@@ -1,8 +1,10 @@
 """Tells the servers that have failed from those that only wait for them. No I/O."""
 
+import statistics
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
+from dpsplit.common.clock_skew import MAX_CLOCK_SKEW_S, is_skewed
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol.edge_messages import EdgeStatus
 from dpsplit.protocol.health_messages import Problem, ServerHealth
@@ -18,6 +20,7 @@ class Observation(NamedTuple):
     health: ServerHealth | None
     status: Any
     error: str | None
+    clock_offset_range_s: tuple[float, float] | None = None  # its wall clock minus the poller's monotonic clock
 
     def list_problems(self) -> list[Problem]:
         if self.health is None:
@@ -27,6 +30,23 @@ class Observation(NamedTuple):
         if description := self.health.problem or self.error:
             return [Problem(description, Role.STORE if self.endpoint.role in _STORE_CLIENT_ROLES else None)]
         return []
+
+
+def _find_clock_problem(observation: Observation, observations: Sequence[Observation]) -> str | None:
+    """Compare a server's clock with the others'. A slow answer widens its range, so it shows no false skew."""
+    if not observation.clock_offset_range_s:
+        return None
+    min_s, max_s = observation.clock_offset_range_s
+    ranges_s = [item.clock_offset_range_s for item in observations if item is not observation]
+    differences_s = [max(0, min_s - other[1]) + min(0, max_s - other[0]) for other in ranges_s if other]
+    if not is_skewed(differences_s):
+        return None
+    skew_s = statistics.median_low(item for item in differences_s if abs(item) > MAX_CLOCK_SKEW_S)
+    relation = "ahead of" if skew_s > 0 else "behind"
+    return (
+        f"the clock of {observation.endpoint.name} is {abs(skew_s):,.1f} s {relation} the other servers', and the "
+        f"limit is {MAX_CLOCK_SKEW_S:g} s; synchronise it with NTP"
+    )
 
 
 def describe_servers(observations: Sequence[Observation]) -> list[dict[str, Any]]:
@@ -51,4 +71,7 @@ def describe_servers(observations: Sequence[Observation]) -> list[dict[str, Any]
             "software_version": observation.health and observation.health.software_version,
         }
 
-    return list(map(describe_server, observations))
+    rows = list(map(describe_server, observations))
+    for row, observation in zip(rows, observations, strict=True):
+        row["error"] = "; ".join(filter(None, [row["error"], _find_clock_problem(observation, observations)])) or None
+    return rows

@@ -88,7 +88,8 @@ class StatusPoller:
             _describe_district(edge.name, statuses.get(edge), self._previous_statuses.get(edge)) for edge in edges
         ]
         self._previous_statuses = statuses
-        is_healthy = not any(item.list_problems() for item in observations)
+        servers = describe_servers(observations)
+        is_healthy = not any(item["error"] or item["blocked_by"] for item in servers)
         summary, budgets_error = None, None if has_accountant else "no accountant can read the store"
         try:
             async with asyncio.timeout(summary_timeout_s):
@@ -101,7 +102,7 @@ class StatusPoller:
         return {
             "time_s": time_s,
             "is_healthy": is_healthy,
-            "servers": describe_servers(observations),
+            "servers": servers,
             "warnings": self._list_certificate_warnings(observations, summary, time_s)
             + _list_server_warnings(observations, self._runtime.fleet.statement.number),
             "certificate_days_left": (self._expires_at_s - time_s) / 86400,
@@ -137,15 +138,23 @@ class StatusPoller:
     async def _observe_server(self, endpoint: Endpoint) -> Observation:
         is_etcd_member = endpoint.role is Role.STORE and self._runtime.configuration.store.kind == "etcd"
         method = GET_MEMBER_STATUS if is_etcd_member else _STATUS_METHODS.get(endpoint.role)
-        (health, health_error), (status, error) = await asyncio.gather(
-            self._call_server(endpoint, GET_HEALTH), self._call_server(endpoint, method)
+        (health, health_error, offset_range_s), (status, error) = await asyncio.gather(
+            self._read_health(endpoint), self._call_server(endpoint, method)
         )
         if isinstance(status, MemberStatus) and not (status.is_voter and status.has_quorum):
             error = "the etcd member is not a voter in a quorum"
         if health and endpoint.role in _DATAGRAM_PORT_PURPOSES and not await probe_datagram_port(endpoint):
             purpose = _DATAGRAM_PORT_PURPOSES[endpoint.role]
             error = f"UDP port {endpoint.port} of {endpoint.host}, on which cameras {purpose}, does not answer"
-        return Observation(endpoint, health, status, health_error or error)
+        return Observation(endpoint, health, status, health_error or error, offset_range_s)
+
+    async def _read_health(self, endpoint: Endpoint) -> tuple[Any, str | None, tuple[float, float] | None]:
+        """Return the server's health, the call's error, and `Observation.clock_offset_range_s`."""
+        sent_at_s = time.monotonic()
+        health, error = await self._call_server(endpoint, GET_HEALTH)
+        if not health or health.wall_time_s is None:
+            return health, error, None
+        return health, error, (health.wall_time_s - time.monotonic(), health.wall_time_s - sent_at_s)
 
     async def _fetch_summary(self) -> FleetSummary | None:
         if time.monotonic() >= self._next_summary_s:
@@ -193,7 +202,7 @@ def _add_link_problems(observations: Sequence[Observation]) -> list[Observation]
 
 def _list_server_warnings(observations: list[Observation], statement_number: int) -> list[str]:
     warnings = []
-    for endpoint, health, status, _ in observations:
+    for endpoint, health, status, *_ in observations:
         if health and health.statement_number < statement_number:
             warnings.append(
                 f"{endpoint.name} applies fleet statement {health.statement_number}, not {statement_number}"

@@ -46,6 +46,7 @@ FLAGS = (
     "takeover",
     "clock_step",
     "slow_board",
+    "clock_skew",
 )
 # The alerts of these flags end with them.
 TEMPORARY_FLAGS = ("covered", "crowded", "low_level", "low_frame_rate", "weak_tracks", "slow_board")

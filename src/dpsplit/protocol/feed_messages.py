@@ -78,8 +78,7 @@ class StreamLiveness(Struct, array_like=True, gc=False):
 
 class LivenessReport(Struct):
     run_id: Count
-    wall_time_s: UnixTime
-    feed_time_s: UnixTime | None  # the time of the feed service that the edge last followed
+    clock_offset_s: UnixTime | None  # the edge's wall clock minus this service's; None before its first answer
     layout_digests: bytes | None  # of the edge's LayoutTable; None if another service supplies it
     streams: list[StreamLiveness]
     frame_parts: list[Raw]  # encoded FramePart values
@@ -93,9 +92,8 @@ class LivenessResponse(Struct):
     watched_device_ids: list[str]
     moved_device_ids: list[str]  # whose lines no operator has checked since their cameras were moved
     has_all_moves: bool = True  # false while the service lacks the store's setups or this edge's reports
-    is_time_settled: bool = True  # false while the clocks of further edges may still outvote the service's
     layouts_age_s: Duration | None = None  # since the service last read the store; None if its layouts are current
-    later_time_spans: list[tuple[UnixTime, UnixTime]] = []  # which edges have counted before the clock stepped back
+    edge_offsets_s: dict[str, UnixTime] = {}  # the last `clock_offset_s` of each other edge
 
 
 class ReadFramesRequest(Struct, frozen=True):

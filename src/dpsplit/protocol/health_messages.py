@@ -28,6 +28,7 @@ class ServerHealth(Struct, frozen=True):
     credential_number: int = 0  # `Trust.number`; 0 if the server does not report it
     outdated_device_count: int = 0  # see `LIST_OUTDATED_DEVICES`
     link_problems: dict[str, str] = {}  # by edge; each is a problem of this server if that edge is running
+    wall_time_s: float | None = None
 
 
 _READERS = [Role.OPERATOR, Role.MONITOR, Role.FEED]

@@ -59,6 +59,7 @@ class FaultRecord(Struct, frozen=True):
     start_s: float
     end_s: float | None = None
     district: int | None = None
+    offset_s: float | None = None  # of `clock_skew`
 
 
 class MemorySample(Struct, frozen=True):

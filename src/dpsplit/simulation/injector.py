@@ -121,7 +121,9 @@ class Injector:
         end_s = fault.end_s + (start_s - fault.at_s if is_delayed else 0)
         names = [name for _, process_name in keys for name in self._device_ids.get(process_name, [process_name])]
         district = fault.index if fault.role is Role.EDGE and isinstance(fault.index, int) else fault.district
-        build_record = functools.partial(FaultRecord, fault.action, fault.role, names, start_s, district=district)
+        build_record = functools.partial(
+            FaultRecord, fault.action, fault.role, names, start_s, district=district, offset_s=fault.offset_s
+        )
         self.injected_faults.append(injected_fault := InjectedFault(fault_index, build_record()))
         target = f"{len(names)} devices of district {fault.district}" if len(names) > 1 else names[0]
         description = f"{fault.action} {target}" + (f" at {fault.on_event}" if fault.on_event else "")

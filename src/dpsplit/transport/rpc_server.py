@@ -104,6 +104,7 @@ class _Server:
         self._credential_number = runtime.credentials.trust.number
         self._fleet = runtime.fleet
         self._health = runtime.health
+        self._get_wall_time_s = runtime.get_wall_time_s
         self._outdated_devices: dict[str, int] = {}
         self._validity = OwnValidity(runtime.credentials)
         self._instance_id = secrets.token_hex(8)
@@ -268,6 +269,7 @@ class _Server:
             statement_number=self._fleet.statement.number,
             outdated_device_count=len(self._outdated_devices),
             link_problems=self._health.link_problems,
+            wall_time_s=self._get_wall_time_s(),
         )
 
     async def _serve_monitoring(self, path: str, caller: Identity) -> Response:

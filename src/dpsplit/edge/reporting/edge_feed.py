@@ -6,9 +6,7 @@ to every service at once, so no backlog of counts delays them.
 
 import asyncio
 import contextlib
-import itertools
 import logging
-import math
 import time
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
@@ -20,14 +18,12 @@ from dpsplit.common.events import Event
 from dpsplit.common.tasks import run_concurrently, run_for_each, sleep_until_tick
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.edge.reporting.detection_publisher import DetectionPublisher
+from dpsplit.edge.reporting.edge_clock import ClockState, EdgeClock
 from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate, StreamSummary
 from dpsplit.edge.reporting.flag_history import FlagHistory
 from dpsplit.edge.reporting.liveness_queue import LivenessQueue
 from dpsplit.edge.reporting.report_builder import ReportBuilder
-from dpsplit.edge.reporting.report_dates import ReportDates
 from dpsplit.edge.reporting.report_outbox import ReportOutbox
-from dpsplit.edge.reporting.saved_context import SavedContext, build_context
-from dpsplit.edge.reporting.time_spans import MAX_CORRECTION_S, TimeSpans
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.codec import decode_message, encode_message
@@ -43,15 +39,12 @@ from dpsplit.protocol.layout_table import LayoutTable
 from dpsplit.transport.rpc_server import Handlers
 from dpsplit.transport.runtime import Runtime
 
-_MIN_CLOCK_CORRECTION_S = 0.25
 _REPORT_PHASE_S = REPORT_INTERVAL_S + 0.05  # the summaries of a second have arrived by then
 # One exchange with the workers, the next report, and a poll of each feed service.
 _FLUSH_DURATION_S = COUNT_REPORT_INTERVAL_S + 3 * REPORT_INTERVAL_S
 # A camera reports one turn for under 70 s (detector/view_state.py), and a further turn only prolongs that state.
 _MAX_MOVE_DURATION_S = 72
 _MAX_CROSSING_DELAY_S = 1.8  # from a release to its report; counts are current within 2 s
-_MAX_OUTPUT_DELAY_S = 5  # within which the workers have returned all that they dated by a previous offset
-_MAX_REBOOT_DURATION_S = 3600  # a longer one may be a wrong clock, whose skipped time no edge has counted
 _MAX_LAYOUTS_AGE_S = 1e9  # that of an edge without layouts
 _EMPTY_LAYOUT = encode_message(CameraLayout())
 
@@ -60,6 +53,14 @@ _logger = logging.getLogger(__name__)
 
 class CrossingsFound(Event, frozen=True):
     device_ids: list[str]  # one for each crossing, before it is reported
+
+
+class _SavedContext(msgspec.Struct):
+    """What an edge has learnt from the feed services, and needs if it restarts while none answers."""
+
+    moved_device_ids: list[str]
+    layouts_time_s: float | None = None  # the wall time at which the store last had the edge's layouts
+    clock: ClockState | None = None
 
 
 class EdgeFeed:
@@ -73,17 +74,15 @@ class EdgeFeed:
         self._moved_ids: set[str] = set()  # whose last move is not acknowledged
         # By device: the stream whose latest frames have the state `moved`, and when it last reported a move.
         self._moving_streams: dict[str, tuple[int, float]] = {}
-        self._time_spans, self._flag_history = TimeSpans([]), FlagHistory()
-        self._service_time_spans: dict[Endpoint, list[tuple[float, float]]] = {}
-        self._has_saved_context = False
-        self._dates, self._is_loaded, self._loaded_at_s = ReportDates(), asyncio.Event(), time.monotonic()
-        self._shift_s, self._shifted_at_s = 0, -math.inf  # the correction of the clock after a reboot
+        self._flag_history = FlagHistory()
+        self._clock = EdgeClock(runtime.get_wall_time_s, time.monotonic)
+        self._is_loaded = asyncio.Event()
+        self._loaded_at_s = time.monotonic()
         self._layout_ids = {_EMPTY_LAYOUT: 0}
         self._shape_names: dict[int, ShapeNames] = {}
         self._builder = ReportBuilder(self._shape_names)
-        # One service at a time supplies the layouts and the time, so that a lagging one cannot undo another's.
+        # One service at a time supplies the layouts, so that a lagging one cannot undo another's.
         self._source: Endpoint | None = None
-        self._clock_offset_s, self._is_synchronized = runtime.get_wall_time_s() - time.monotonic(), False
 
     @property
     def problem(self) -> str | None:
@@ -126,59 +125,23 @@ class EdgeFeed:
         self._loaded_at_s = time.monotonic()
         if not buckets:
             self._layouts_read_at_s = self._loaded_at_s - _MAX_LAYOUTS_AGE_S
-        with contextlib.suppress(InvalidInputError):  # the context is empty until a service has answered
-            context = decode_message(content, SavedContext)
-            self._moved_ids, self._has_saved_context = set(context.moved_device_ids), True
-            max_downtime_s = _MAX_REBOOT_DURATION_S if context.has_rebooted() else math.inf
-            self._time_spans = TimeSpans(context.time_spans, max_downtime_s)
-            self._clock_offset_s = context.compute_feed_time(self._runtime.get_wall_time_s()) - time.monotonic()
-            self._dates.shifts = context.shifts
+        with contextlib.suppress(InvalidInputError):  # the context of a new disk is empty
+            context = decode_message(content, _SavedContext)
+            self._moved_ids = set(context.moved_device_ids)
+            if context.clock:
+                self._clock.restore_state(context.clock)
             if context.layouts_time_s is not None:
-                self._layouts_read_at_s = min(context.layouts_time_s - self._clock_offset_s, self._loaded_at_s)
-            if context.has_rebooted() or context.undated_run_ids:  # nothing can date the runs of an earlier boot
-                earlier_ids = [] if context.has_rebooted() else context.undated_run_ids
-                self._dates.undated_run_ids = [*earlier_ids, self._outbox.run_id]
+                self._layouts_read_at_s = min(context.layouts_time_s - self._clock.state.offset_s, self._loaded_at_s)
         self._is_loaded.set()
 
     async def _read_reports(self, request: ReadReportsRequest) -> ReadReportsResponse:
         await self._is_loaded.wait()
-        response = await self._outbox.read_reports(request)
-        await self._dates.wait_until_dated([*response.reports, *response.late_reports])
-        await self._dates.shift_reports([*response.reports, *response.late_reports, *response.transferred_reports])
-        response.first_unread_minute = self._dates.shift_first_minute(response.first_unread_minute)
-        return response
-
-    def _date_reports(self, shift_s: float) -> None:
-        """A service has shown that the time since the reboot was `shift_s` too early."""
-        last_number = 0
-        if abs(shift_s) > MAX_CORRECTION_S:
-            last_number = self._outbox.queue_report(self._builder.take_report(is_complete=True))
-            self._time_spans.shift_spans(len(self._dates.undated_run_ids), shift_s)
-            self._shift_s, self._shifted_at_s = round(shift_s), time.monotonic()
-        self._dates.date_runs(self._shift_s, last_number)
-
-    def _shift_output(self, output: FeedOutput) -> None:
-        """Move the crossings that workers have dated before the correction. Their last second stays missing."""
-        now_s = time.monotonic() + self._clock_offset_s
-
-        def is_undated(time_s: float) -> bool:
-            return abs(time_s + self._shift_s - now_s) < abs(time_s - now_s)
-
-        output.summaries = [summary for summary in output.summaries if not is_undated(summary.time_s)]
-        for crossing in output.crossings:
-            if is_undated(crossing.time_s):
-                crossing.time_s += self._shift_s
-                crossing.minute = int(crossing.time_s // 60)
+        return await self._outbox.read_reports(request)
 
     def _encode_context(self) -> bytes:
-        if not (self._is_synchronized or self._has_saved_context):
-            return b""
-        feed_time_s = time.monotonic() + self._clock_offset_s
-        wall_time_s = self._runtime.get_wall_time_s()
-        context = build_context(self._moved_ids, feed_time_s, wall_time_s, self._time_spans.spans)
-        context.undated_run_ids, context.shifts = self._dates.undated_run_ids, self._dates.shifts
+        context = _SavedContext(sorted(self._moved_ids), clock=self._clock.state)
         if self._layouts_read_at_s is not None:
-            context.layouts_time_s = self._layouts_read_at_s + self._clock_offset_s
+            context.layouts_time_s = self._layouts_read_at_s + self._clock.state.offset_s
         return encode_message(context)
 
     def _mark_move(self, summary: StreamSummary) -> None:
@@ -203,23 +166,23 @@ class EdgeFeed:
                 self._shape_names[layout_id] = count_messages.get_shape_names(decode_message(content, CameraLayout))
             layouts.append(LayoutUpdate(device_id, self._layout_ids[content], content))
         watched_ids = sorted({name for queue in self._queues.values() for name in queue.watched_device_ids})
-        self._time_spans.record_time(time.monotonic(), self._clock_offset_s)
-        return FeedCommand(self._clock_offset_s, layouts, watched_ids, needs_snapshot)
+        return FeedCommand(self._clock.read_offset_s(), layouts, watched_ids, needs_snapshot)
 
     def _add_output(self, output: FeedOutput) -> None:
         self._unsent_layout_ids.update(output.new_device_ids)
-        if time.monotonic() < self._shifted_at_s + _MAX_OUTPUT_DELAY_S:
-            self._shift_output(output)
         if output.crossings:
             self._runtime.emit_event(CrossingsFound([crossing.device_id for crossing in output.crossings]))
-        service_spans = list(itertools.chain.from_iterable(self._service_time_spans.values()))
+        skew_flags = ["clock_skew"] if self._clock.is_skewed() else []
+
+        def list_clock_flags(time_s: float) -> list[str]:
+            return [*skew_flags, "clock_step"] if self._clock.is_repeated(time_s) else skew_flags
+
         for summary in output.summaries:
             self._mark_move(summary)
-            summary.repeats_time = self._time_spans.is_repeated(summary.time_s, service_spans)
             summary.ended_flags = self._flag_history.take_ended_flags(summary)
-            self._builder.add_summary(summary, output.class_names)
+            self._builder.add_summary(summary, output.class_names, list_clock_flags(summary.time_s))
         for crossing in output.crossings:
-            self._builder.add_crossing(crossing, output.class_names)
+            self._builder.add_crossing(crossing, output.class_names, list_clock_flags(crossing.time_s))
         for queue in self._queues.values():
             queue.add_streams(output.liveness)
             queue.add_frame_parts(output.frame_parts)
@@ -228,15 +191,20 @@ class EdgeFeed:
         """The tracks of a slow camera lag by up to 1 s, so its crossings may need a report between two regular ones."""
         half_interval_s = COUNT_REPORT_INTERVAL_S / 2
         while True:
-            await asyncio.sleep((_REPORT_PHASE_S - time.monotonic() - self._clock_offset_s) % COUNT_REPORT_INTERVAL_S)
+            await asyncio.sleep(
+                (_REPORT_PHASE_S - time.monotonic() - self._clock.state.offset_s) % COUNT_REPORT_INTERVAL_S
+            )
             next_report_s = time.monotonic() + COUNT_REPORT_INTERVAL_S
             await self._write_report()
             await asyncio.sleep(next_report_s - half_interval_s - time.monotonic())
-            if next_report_s + self._clock_offset_s - self._builder.oldest_crossing_time_s > _MAX_CROSSING_DELAY_S:
+            if (
+                next_report_s + self._clock.state.offset_s - self._builder.oldest_crossing_time_s
+                > _MAX_CROSSING_DELAY_S
+            ):
                 await self._write_report()
 
     async def _write_report(self) -> None:
-        report = self._builder.take_report(is_complete=bool(self._dates.undated_run_ids))  # a tail cannot be shifted
+        report = self._builder.take_report()
         await self._outbox.add_report(report, self._builder.build_tail(), self._encode_context())
 
     async def _serve_liveness(self, endpoint: Endpoint) -> None:
@@ -244,7 +212,6 @@ class EdgeFeed:
             await self._send_liveness(endpoint, self._queues.setdefault(endpoint, LivenessQueue()))
         finally:
             del self._queues[endpoint]
-            self._service_time_spans.pop(endpoint, None)
             self._release_source(endpoint)
 
     async def _send_liveness(self, endpoint: Endpoint, queue: LivenessQueue) -> NoReturn:
@@ -252,8 +219,7 @@ class EdgeFeed:
             sent_at_s = time.monotonic()
             report = LivenessReport(
                 run_id=self._outbox.run_id,
-                wall_time_s=self._runtime.get_wall_time_s(),
-                feed_time_s=sent_at_s + self._clock_offset_s if self._is_synchronized else None,
+                clock_offset_s=self._clock.compute_difference_s(endpoint.name),
                 layout_digests=self._layouts.get_digests() if self._source in (None, endpoint) else None,
                 streams=queue.take_streams(),
                 frame_parts=list(map(msgspec.Raw, queue.take_frame_parts())),
@@ -276,18 +242,11 @@ class EdgeFeed:
             self._source = None
 
     def _apply_response(self, endpoint: Endpoint, response: LivenessResponse, sent_at_s: float) -> None:
-        self._service_time_spans[endpoint] = response.later_time_spans
+        self._clock.record_answer(endpoint.name, response.time_s, response.edge_offsets_s, sent_at_s)
+        answering_names = {item.name for item, queue in self._queues.items() if not queue.has_failed}
+        self._clock.retain_services({endpoint.name, *answering_names})
         if self._source not in (None, endpoint):
             return
-        old_offset_s = self._clock_offset_s
-        if response.is_time_settled or not (self._is_synchronized or self._has_saved_context):
-            min_offset_s, max_offset_s = response.time_s - time.monotonic(), response.time_s - sent_at_s
-            margin_s, self._is_synchronized = _MIN_CLOCK_CORRECTION_S, response.is_time_settled
-            if not min_offset_s - margin_s < self._clock_offset_s < max_offset_s + margin_s:
-                self._clock_offset_s = min_offset_s
-        is_confirmed = abs(response.time_s - time.monotonic() - old_offset_s) <= MAX_CORRECTION_S
-        if self._dates.undated_run_ids and (response.is_time_settled or is_confirmed):
-            self._date_reports(self._clock_offset_s - old_offset_s)
         is_current = response.layout_buckets is not None and response.layouts_age_s is None
         self._source = endpoint if is_current else None
         self._moved_ids = set(response.moved_device_ids) | (set() if response.has_all_moves else self._moved_ids)
@@ -295,9 +254,14 @@ class EdgeFeed:
             self._apply_layouts(response.layout_buckets, response.layouts_age_s, sent_at_s)
 
     def _apply_layouts(self, buckets: dict[int, bytes], age_s: float | None, sent_at_s: float) -> None:
-        """A service that cannot read the store states the `age_s` of its copy, which must not replace a newer one."""
+        """A service that cannot read the store states the `age_s` of its copy, which must not replace a newer one.
+
+        The age of this edge's saved copy derives from its wall clock, so a skewed clock keeps that copy.
+        """
         if age_s is None:
             self._layouts_read_at_s = sent_at_s
+        elif self._clock.is_skewed() and self._layouts.layouts:
+            return
         elif self._layouts_read_at_s is not None and self._layouts_read_at_s <= time.monotonic() - age_s:
             self._layouts_read_at_s = max(self._layouts_read_at_s, sent_at_s - age_s)
         else:

@@ -31,7 +31,7 @@ class LayoutUpdate(Struct, gc=False):
 
 
 class FeedCommand(Struct):
-    clock_offset_s: float  # the feed service's wall time minus this machine's monotonic time
+    clock_offset_s: float  # this machine's wall time minus its monotonic time
     layouts: list[LayoutUpdate] = []
     watched_device_ids: list[str] = []
     needs_snapshot: bool = False
@@ -97,7 +97,6 @@ class StreamSummary(StreamItem):
     # The control process sets these.
     starts_move: bool = False  # the device's previous frames had another state than `moved`
     is_move_pending: bool = False  # no operator has acknowledged the device's last move
-    repeats_time: bool = False  # the clock has stepped back, and other frames have had this time
     ended_flags: list[str] = []  # which the device has now been without for FLAG_HOLD_S
 
 

@@ -7,7 +7,7 @@ A camera without lines and zones has only the records that start or end an alert
 
 import functools
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 
@@ -27,6 +27,7 @@ from dpsplit.protocol.count_messages import (
 # Two sessions that see one crossing date it within this many releases of each other.
 MAX_CROSSING_RELEASE_COUNT = 30
 _MAX_TIME_MS = 2**31 - 1
+_MAX_MINUTE = 2**31 - 2  # the last that a query can select
 _EMPTY_LAYOUT_ID, _EMPTY_NAMES = 0, ShapeNames((), ())
 
 # The device, the layout, the class names, the incarnation, the session's epoch, the stream's identifier and the minute.
@@ -48,7 +49,9 @@ class ReportBuilder:
         self.oldest_crossing_time_s = math.inf  # of those in the next report
         self.is_flushing = False  # if set, nothing is deferred to a later report
 
-    def add_crossing(self, crossing: Crossing, class_names: Mapping[int, tuple[str, ...]]) -> None:
+    def add_crossing(
+        self, crossing: Crossing, class_names: Mapping[int, tuple[str, ...]], clock_flags: Sequence[str] = ()
+    ) -> None:
         if crossing.layout_id != _EMPTY_LAYOUT_ID and (key := self._get_key(crossing, class_names)):
             self.oldest_crossing_time_s = min(self.oldest_crossing_time_s, crossing.time_s)
             series = count_messages.get_line_series(crossing.line_index, crossing.class_index, crossing.direction_index)
@@ -56,8 +59,13 @@ class ReportBuilder:
             time_ms = min(max(round(1000 * crossing.time_s) - 60_000 * crossing.minute, -_MAX_TIME_MS), _MAX_TIME_MS)
             event = series, first_sequence, crossing.sequence, time_ms, crossing.track_id
             self._crossings.setdefault(key, []).append(event)
+            for flag in clock_flags:
+                _add_flag(self._deferred_records.setdefault(key, {}), flag, 1 << min(max(time_ms // 1000, 0), 59))
+                self._due_keys.add(key)
 
-    def add_summary(self, summary: StreamSummary, class_names: Mapping[int, tuple[str, ...]]) -> None:
+    def add_summary(
+        self, summary: StreamSummary, class_names: Mapping[int, tuple[str, ...]], clock_flags: Sequence[str] = ()
+    ) -> None:
         """A covered or moved camera's time is missing. In the other states it counts, and its time is flagged."""
         has_layout, changes_alert = summary.layout_id != _EMPTY_LAYOUT_ID, summary.starts_move or summary.ended_flags
         is_needed = changes_alert or (has_layout and (summary.frame_count or summary.observed_seconds))
@@ -79,8 +87,8 @@ class ReportBuilder:
             _add_flag(records, "moved", summary.observed_seconds)
         if summary.follows_gap and summary.frame_count:
             _add_flag(records, "low_frame_rate", summary.observed_seconds or _mark_seconds(summary))
-        if summary.repeats_time and summary.observed_seconds:
-            _add_flag(records, "clock_step", summary.observed_seconds)
+        for flag in clock_flags if summary.observed_seconds else ():
+            _add_flag(records, flag, summary.observed_seconds)
         if summary.is_takeover and summary.observed_seconds:
             _add_flag(records, "takeover", summary.observed_seconds)
         if summary.observed_seconds and summary.view_state != "covered":
@@ -91,11 +99,10 @@ class ReportBuilder:
                 total, peak = records.get(series, (0, 0))
                 records[series] = total + item.total_count, max(peak, item.max_count)
 
-    def take_report(self, *, is_complete: bool = False) -> CountReport:
-        """With `is_complete`, nothing is deferred to a later report."""
+    def take_report(self) -> CountReport:
         self._call_count, self.oldest_crossing_time_s = self._call_count + 1, math.inf
         crossings, self._crossings, records = self._crossings, {}, dict[_StreamKey, _Records]()
-        if is_complete or self.is_flushing or self._call_count % MAX_DEFERRED_REPORT_COUNT == 0:
+        if self.is_flushing or self._call_count % MAX_DEFERRED_REPORT_COUNT == 0:
             records, self._deferred_records = self._deferred_records, {}
         else:
             records = {key: self._deferred_records.pop(key) for key in self._due_keys}
@@ -117,9 +124,10 @@ class ReportBuilder:
     def _get_key(self, item: StreamItem, class_names: Mapping[int, tuple[str, ...]]) -> _StreamKey | None:
         names = class_names.get(item.model_version)
         is_layout_known = item.layout_id in self._shape_names or item.layout_id == _EMPTY_LAYOUT_ID
-        if not is_layout_known or names is None or not 0 <= item.minute < 2**31:
+        if not is_layout_known or names is None:
             return None
-        return item.device_id, item.layout_id, names, item.incarnation, item.session_epoch, item.stream_id, item.minute
+        minute = min(max(item.minute, 0), _MAX_MINUTE)
+        return item.device_id, item.layout_id, names, item.incarnation, item.session_epoch, item.stream_id, minute
 
     def _build_report(
         self, records: dict[_StreamKey, _Records], crossings: dict[_StreamKey, list[_Event]]

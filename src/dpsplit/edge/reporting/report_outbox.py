@@ -68,16 +68,11 @@ class ReportOutbox:
     def add_layout_buckets(self, buckets: Mapping[int, bytes]) -> None:
         self._unwritten_buckets |= buckets
 
-    def queue_report(self, report: CountReport) -> int:
-        """Return the report's number. The next `add_report` writes it."""
-        numbered = NumberedReport(self._report_run_id, next(self._numbers), compress_report(report))
-        self._unwritten_reports.append(numbered)
-        return numbered.number
-
     async def add_report(self, report: CountReport, tail: CountReport, context: bytes = b"") -> None:
         """A write that exceeds `_DISK_TIMEOUT_S` continues in the background, and no other starts meanwhile."""
         if report.cameras or tail.cameras:
-            self.queue_report(report)
+            numbered = NumberedReport(self._report_run_id, next(self._numbers), compress_report(report))
+            self._unwritten_reports.append(numbered)
         if self._write_task is None:
             self._write_task = asyncio.create_task(self._write_changes(tail, context))
             await asyncio.wait([self._write_task], timeout=_DISK_TIMEOUT_S)

@@ -8,6 +8,7 @@ from typing import cast
 import numpy as np
 from numpy.typing import NDArray
 
+from dpsplit.common.clock_skew import MAX_CLOCK_SKEW_S
 from dpsplit.edge.reporting.edge_feed import CrossingsFound
 from dpsplit.feed.events import CrossingsStored
 from dpsplit.protocol.count_messages import CROSSING_DTYPE, STREAM_DTYPE, CountReport, decode_camera, split_line_series
@@ -24,6 +25,8 @@ _MAX_BRIDGED_GAP_S = 3.0
 _MAX_FEED_DELAY_S = 4.0  # beside the lag
 _MAX_LAG_FRAME_COUNT = 15
 _FAULT_MARGIN_S = 5.0
+_CLOCK_READ_DELAY_S = 2.0  # within which an edge's workers date by a new reading of its clock
+_SKEW_TOLERANCE_S = 0.5  # of an edge's measurement
 _HARMLESS_ACTIONS = ("clock_skew", "drop_datagrams", "pause_worker")  # they keep no report from a feed service
 
 
@@ -109,6 +112,13 @@ def check_counts(
         if answer.is_final:
             final_count = sum(value for key, value in current.items() if key[0] == "count")
             summary.add_fact("feed/final", f"{answer.service_name}/{device_id}", final_count)
+            flagged_count = sum(
+                value or 0
+                for series in answer.series
+                for value, flags in zip(series.values, series.flags, strict=False)
+                if series.kind == "line" and "clock_skew" in flags.split()
+            )
+            summary.add_fact("feed/final_skewed", f"{answer.service_name}/{device_id}", flagged_count)
         returned |= {
             entry: (value, answer) for entry, value in current.items() if value >= returned.get(entry, (0,))[0]
         }
@@ -145,9 +155,26 @@ def summarize_server_runs(name: str, runs: list[EventLog], record: RunRecord, su
         _add_crossings(summary, "feed/found", counts := collections.Counter(report.device_ids))
         if not _may_lose_crossing(name, time_s - record.start_monotonic_s, record):
             _add_crossings(summary, "feed/due", counts)
+            if _has_skewed_clock(name, time_s - record.start_monotonic_s, record):
+                _add_crossings(summary, "feed/skewed", counts)
     has_lost_disk = any(fault.action in DISK_ACTIONS and name in fault.names for fault in record.faults)
     for group in [[events] for events in runs] if has_lost_disk else [runs]:
         _check_stored_crossings(group, Subject(name, summary))
+
+
+def _has_skewed_clock(edge_name: str, time_s: float, record: RunRecord) -> bool:
+    """Return whether the edge has read a skewed clock by `time_s`, and no other edge or service has had one."""
+    faults = [
+        fault
+        for fault in record.faults
+        if fault.action == Action.CLOCK_SKEW and fault.role in ("edge", "feed") and fault.start_s <= time_s
+    ]
+    return (
+        len(faults) == 1
+        and faults[0].names == [edge_name]
+        and abs(faults[0].offset_s or 0) > MAX_CLOCK_SKEW_S + _SKEW_TOLERANCE_S
+        and faults[0].start_s + _CLOCK_READ_DELAY_S < time_s < get_end_s(faults[0])
+    )
 
 
 def _may_lose_crossing(edge_name: str, found_at_s: float, record: RunRecord) -> bool:
@@ -229,6 +256,9 @@ def check_fleet_feed(summary: Summary) -> None:
         lost_count = totals.get(f"feed/due/{device_id}", 0) - count
         detail = f"the final answer of {service_name} lacks {lost_count:g} crossings of {device_id}"
         summary.check_item("F2", lost_count <= 0, detail)
+        unflagged_count = totals.get(f"feed/skewed/{device_id}", 0) - summary.facts["feed/final_skewed"][key]
+        detail = f"{service_name} has no flag on {unflagged_count:g} crossings of {device_id} that a skewed clock dated"
+        summary.check_item("F2", unflagged_count <= 0, detail)
 
 
 def _add_crossings(summary: Summary, name: str, counts: Mapping[str, float]) -> None:
