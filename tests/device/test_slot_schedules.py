@@ -7,12 +7,14 @@ from unittest import mock
 
 import numpy as np
 import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
 
 from dpsplit.camera.time_axis import TimeAxis
-from dpsplit.camera.video_schedule import BacklogError, FramePlan, LiveSchedule
+from dpsplit.camera.video_schedule import BacklogError, FramePlan, LiveSchedule, StartedSlot
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.device import mailbox as mailbox_module
-from dpsplit.device.link_messages import FrameDetected, StartFile
+from dpsplit.device.link_messages import FrameDetected, SlotTiming, StartCalls, StartFile
 from dpsplit.device.live_timing import LiveTiming
 from dpsplit.device.mailbox import FrameMailbox, can_carry_request
 from dpsplit.device.offload_queue import REPLY_TIMEOUT_S
@@ -20,6 +22,7 @@ from dpsplit.device.slot_schedules import (
     FILE_LOOKAHEAD_COUNT,
     MAX_WAIT_S,
     MIN_PERIOD_S,
+    CallSlots,
     FileSlots,
     LiveSlots,
     RequestReader,
@@ -31,7 +34,6 @@ from dpsplit.privacy.levels import LEVEL_COSTS
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.privacy.release import create_release
 from tests.support.noise import seed_noise
-from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 LAYOUT = load_packaged_model().spec.layout
 MODEL = ModelLoaded(1, bytes(32), LAYOUT)
@@ -54,18 +56,23 @@ class SlotRecord(NamedTuple):
 
 
 class Link:
-    """Runs a schedule as `SlotRunner` does, at the lowest level, whose dropout is the highest."""
+    """Runs a schedule as `SlotRunner` does, by default at the lowest level, whose dropout is the highest."""
 
-    def __init__(self, schedule):
+    def __init__(self, schedule, cost=LEVEL_COSTS[0]):
+        self._cost = cost
         self.schedule, self.records, self.requests = schedule, [], RequestReader()
+        self.started_slot = None
         self.mailbox = FrameMailbox(schedule, compute_limits(get_profile("accurate"), fps=15), is_recording=False)
 
     def run_slots(self, until_s):
         while (read_at_s := self.schedule.read_at_s) <= until_s:
             slot, sequence = self.schedule.take_slot(read_at_s), len(self.records) + 1
+            self.started_slot = StartedSlot(slot.timestamp_s, slot.captured_at_s)
             self.mailbox.select_frame(slot)
-            cells = self.mailbox.build_cells(sequence, LEVEL_COSTS[0], MODEL, None)
-            statuses = create_release(cells, cost=LEVEL_COSTS[0], layout=LAYOUT).statuses
+            cells = self.mailbox.build_cells(sequence, self._cost, MODEL, None)
+            release = create_release(cells, cost=self._cost, layout=LAYOUT)
+            statuses = release.statuses
+            self.schedule.observe_release(reports_miss=release.reports_miss)
             if can_carry_request(sequence) and (status := self.requests.observe_statuses(statuses)) is not None:
                 self.schedule.apply_request(status)
             has_request = can_carry_request(sequence) and cells is not None and cells[0] >= LAYOUT.grid.cell_count
@@ -76,8 +83,11 @@ class Link:
 class LiveRun:
     """`delays_s` are the frames' arrivals behind `clock_rate` times their timestamps. A backlog reconnects."""
 
-    def __init__(self, times_s, delays_s=0.0, *, fps=15, clock_rate=1.0, work_s=WORK_S, response_time_s=0.095):
-        self.link, self.timing, schedule = Link(LiveSlots()), LiveTiming(), LiveSchedule(fps)
+    def __init__(
+        self, times_s, delays_s=0.0, *, fps=15, clock_rate=1.0, work_s=WORK_S, response_time_s=0.095, timestamps_s=None
+    ):
+        self.link, self.timing = Link(LiveSlots()), LiveTiming()
+        schedule = LiveSchedule(fps, get_started_slot=lambda: self.link.started_slot)
         self._response_time_s = response_time_s
         self.timing.observe_responses([response_time_s] * 60, REPLY_TIMEOUT_S)
         self._arrivals_s = np.maximum.accumulate(START_S + clock_rate * np.asarray(times_s) + delays_s)
@@ -87,7 +97,12 @@ class LiveRun:
         for index, (time_s, arrived_at_s) in enumerate(zip(times_s, self._arrivals_s, strict=True)):
             schedule.add_idle_time(max(0, arrived_at_s - ready_at_s))
             try:
-                is_passed = schedule.admit_frame(time_s, max(ready_at_s, arrived_at_s), arrived_at_s=arrived_at_s)
+                is_passed = schedule.admit_frame(
+                    time_s,
+                    max(ready_at_s, arrived_at_s),
+                    arrived_at_s=arrived_at_s,
+                    timestamp_s=None if timestamps_s is None else timestamps_s[index],
+                )
             except BacklogError:
                 self._send_plan(schedule.hold_slots())
                 schedule.start_connection(ready_at_s := arrived_at_s)
@@ -242,34 +257,30 @@ def test_arrival_and_work_times_move_no_slot_without_a_request(backlog_s, new_fp
     assert_same_times(list_read_times_s(times_s, delays_s, work_s=work_s), list_read_times_s(times_s), slot_count=650)
 
 
-@pytest.mark.xfail(reason="bug 1081: arrival times tell a jump of the timestamps from a gap", raises=OpenBugError)
 def test_arrival_time_moves_no_slot_after_a_timestamp_jump():
     def list_repaired_read_times_s(delay_s):
         axis = TimeAxis()
         arrivals_s = np.maximum.accumulate(indexes / 15 + delay_s * (indexes == 100))
-        times_s = np.array(list(map(axis.convert_timestamp, indexes / 15 + 0.11 * (indexes >= 100), arrivals_s)))
-        return list_read_times_s(times_s, arrivals_s - times_s)
+        times_s = np.array(list(map(axis.convert_timestamp, timestamps_s, arrivals_s)))
+        return list_read_times_s(times_s, arrivals_s - times_s, timestamps_s=timestamps_s)
 
     indexes = np.arange(200)
+    timestamps_s = indexes / 15 + 0.11 * (indexes >= 100)
     expected_times_s = list_repaired_read_times_s(0)
     assert_same_times(list_repaired_read_times_s(0.03), expected_times_s, slot_count=180)
     delayed_times_s = list_repaired_read_times_s(0.07)
-    with expect_open_bug():
-        assert_same_times(delayed_times_s, expected_times_s, slot_count=180)
+    assert_same_times(delayed_times_s, expected_times_s, slot_count=180)
 
 
-@pytest.mark.xfail(reason="bug 1082: a drift of 2 s takes a second anchor in one connection", raises=OpenBugError)
 @pytest.mark.parametrize("clock_rate", [0.95, 1.05])
 def test_arrival_times_move_no_slot_after_a_drift(clock_rate):
-    times_s = np.arange(1000) / 15
+    times_s = np.arange(1100) / 15
     expected_times_s = list_read_times_s(times_s, clock_rate=clock_rate)
     delayed_times_s = list_read_times_s(times_s, 0.03 * (times_s > 10), clock_rate=clock_rate)
     assert_same_times(delayed_times_s, expected_times_s, slot_count=450)
-    with expect_open_bug():
-        assert_same_times(delayed_times_s, expected_times_s, slot_count=950)
+    assert_same_times(delayed_times_s, expected_times_s, slot_count=950)
 
 
-@pytest.mark.xfail(reason="bug 1083: a backlog suspends the fits of uneven timestamps for 30 s", raises=OpenBugError)
 def test_backlog_moves_no_slot_of_uneven_timestamps():
     def list_backlog_read_times_s(backlog_s):
         return list_read_times_s(times_s, work_s=np.where(np.arange(300) == 95, backlog_s, WORK_S))
@@ -278,8 +289,43 @@ def test_backlog_moves_no_slot_of_uneven_timestamps():
     expected_times_s = list_backlog_read_times_s(WORK_S)
     assert_same_times(list_backlog_read_times_s(1.9), expected_times_s, slot_count=250)
     delayed_times_s = list_backlog_read_times_s(4)
-    with expect_open_bug():
-        assert_same_times(delayed_times_s, expected_times_s, slot_count=250)
+    assert_same_times(delayed_times_s, expected_times_s, slot_count=250)
+
+
+@given(
+    st.lists(st.tuples(st.integers(40, 350), st.floats(-3, 3)), max_size=4),
+    st.lists(st.tuples(st.integers(40, 350), st.floats(0, 0.4)), max_size=4),
+    st.sampled_from([0, 0.002]),
+    st.sampled_from([15, 25]),
+    st.sampled_from([0.008, 1.5, 4]),
+)
+@settings(max_examples=25, deadline=None)
+def test_no_mix_of_jumps_delays_and_backlogs_moves_a_slot(jumps, delays, jitter_s, source_fps, backlog_s):
+    def list_repaired_read_times_s(delays_s, work_s):
+        arrivals_s = np.maximum.accumulate(indexes / source_fps + delays_s)
+        times_s = np.array(list(map(TimeAxis().convert_timestamp, timestamps_s, arrivals_s)))
+        return list_read_times_s(times_s, arrivals_s - times_s, timestamps_s=timestamps_s, work_s=work_s)
+
+    indexes = np.arange(500)
+    timestamps_s = indexes / source_fps + np.random.default_rng(1).normal(0, jitter_s, 500)
+    timestamps_s += sum(jump_s * (indexes >= index) for index, jump_s in jumps)
+    delays_s = sum(delay_s * (indexes == index) for index, delay_s in delays)
+    times_s = list_repaired_read_times_s(delays_s, np.where(indexes == 100, backlog_s, WORK_S))
+    assert_same_times(times_s, list_repaired_read_times_s(0, WORK_S), slot_count=270)
+
+
+def test_source_that_resumes_within_its_connection_takes_no_second_anchor():
+    times_s = np.concatenate([np.arange(150), 210 + np.arange(150)]) / 15
+    delayed_times_s = list_read_times_s(times_s, 0.05 * (times_s > 5))
+    assert_same_times(delayed_times_s, list_read_times_s(times_s), slot_count=300)
+
+
+@pytest.mark.parametrize("clock_rate", [0.95, 1.05])
+def test_frames_find_their_slots_soon_after_a_long_drift_without_requests(clock_rate):
+    with mock.patch.object(mailbox_module, "can_carry_request", lambda sequence: sequence > 900 and sequence % 4):
+        run = LiveRun(np.arange(1500) / 15, clock_rate=clock_rate)
+    assert run.compute_released_fraction(1050) > 0.98
+    assert run.compute_timely_fraction(1050) > 0.98
 
 
 def test_slots_end_soon_after_the_source_and_resume_with_it():
@@ -334,3 +380,77 @@ def test_service_returns_to_real_time_after_a_stall():
     timestamps_s = np.round(np.arange(900) / 15 * 25) / 25
     records = run_file(timestamps_s, np.where(np.arange(900) == 50, 3, WORK_S), is_real_time=True, period_s=0.06)
     assert records[-1].read_at_s - records[-151].read_at_s == pytest.approx(10, abs=0.05)
+
+
+class CallRun:
+    """`get_call_time_s` takes a call's index and the time at which the previous call returned."""
+
+    def __init__(self, get_call_time_s, *, response_time_s, cost=LEVEL_COSTS[2], call_count=400):
+        schedule = CallSlots(1 / 15)
+        link = Link(schedule, cost)
+        schedule.start_slots(StartCalls(0, 0.036))
+        self.records = link.records
+        self.latencies_s = []
+        called_at_s = 0.0
+        for index in range(call_count):
+            while schedule.read_at_s < called_at_s + WORK_S:
+                self._run_slot(link, response_time_s)
+            schedule.record_call(called_at_s + WORK_S)
+            link.mailbox.add_frame(FrameDetected(index, None, None, MODEL.digest, OBJECTS, SlotTiming(called_at_s)))
+            returned_at_s = called_at_s + REPLY_TIMEOUT_S
+            if schedule.read_at_s < returned_at_s:
+                returned_at_s = min(returned_at_s, self._run_slot(link, response_time_s))
+            self.latencies_s.append(returned_at_s - called_at_s)
+            called_at_s = max(returned_at_s, get_call_time_s(index + 1, returned_at_s))
+
+    def _run_slot(self, link, response_time_s):
+        """Return the time of the slot's outcome."""
+        read_at_s = link.schedule.read_at_s
+        link.run_slots(read_at_s)
+        assert link.schedule.follow_outcome(link.records[-1].number, read_at_s + response_time_s)
+        return read_at_s + response_time_s
+
+    def compute_timely_fraction(self):
+        return np.mean(np.array(self.latencies_s[50:]) < REPLY_TIMEOUT_S - 1e-6)
+
+    def compute_empty_fraction(self):
+        return np.mean([record.frame_index is None for record in self.records[len(self.records) // 4 :]])
+
+
+@pytest.mark.parametrize(("response_time_s", "min_timely_fraction"), [(0.01, 0.99), (0.095, 0.9)])
+@pytest.mark.parametrize(
+    "get_call_time_s",
+    [
+        lambda index, returned_at_s: returned_at_s + 0.01,
+        lambda index, returned_at_s: returned_at_s + 0.04,
+        lambda index, returned_at_s: returned_at_s + 0.3,
+        lambda index, returned_at_s: index / 14.99,
+        lambda index, returned_at_s: index / 5,
+        lambda index, returned_at_s: returned_at_s + (0.5 if index < 40 else 0.01),
+    ],
+    ids=["fast", "40 ms of work", "300 ms of work", "camera at fps", "camera at 5 fps", "slow and then fast"],
+)
+def test_slots_follow_a_steady_caller(get_call_time_s, response_time_s, min_timely_fraction):
+    run = CallRun(get_call_time_s, response_time_s=response_time_s)
+    assert run.compute_timely_fraction() > min_timely_fraction
+    assert run.compute_empty_fraction() < 0.15
+    assert np.diff([record.read_at_s for record in run.records]).min() > 1 / 15 - 1e-9
+
+
+def test_uneven_caller_gets_a_slot_within_a_period():
+    generator = np.random.default_rng(0)
+    run = CallRun(lambda index, returned_at_s: returned_at_s + generator.uniform(0.1, 0.5), response_time_s=0.01)
+    assert run.compute_timely_fraction() > 0.9
+
+
+@pytest.mark.parametrize("response_time_s", [0.01, 0.11])
+def test_call_times_move_no_slot_unless_a_cell_passes_the_noise(response_time_s):
+    def list_call_read_times_s(work_s):
+        """Every release is dropped, so both callers get the same decoys and nothing else."""
+        with seed_noise("twin"), mock.patch.object(FrameMailbox, "build_cells", return_value=np.full(10, -1, np.int32)):
+            run = CallRun(lambda index, returned_at_s: returned_at_s + work_s, response_time_s=response_time_s)
+        return [record.read_at_s for record in run.records]
+
+    expected_times_s = list_call_read_times_s(0.01)
+    for work_s in (0.04, 0.3, 0.4, 1.5):
+        assert_same_times(list_call_read_times_s(work_s), expected_times_s, slot_count=390)

@@ -16,7 +16,6 @@ from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.metrics import compute_accuracy
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView
-from dpsplit.device.call_pacer import CallPacer
 from dpsplit.evaluation.pipeline import release_observations
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.scenes.clips import SceneSettings, render_clip
@@ -38,19 +37,6 @@ def test_reencoded_file_is_recognised(tmp_path):
     original, copy = (identify_recording(parse_source(str(each))) for each in (path, copy_path))
     with expect_open_bug():
         assert copy == original
-
-
-@pytest.mark.xfail(reason="bug 315: a slow caller's times set the slots, outside any epsilon", raises=OpenBugError)
-def test_slots_do_not_depend_on_the_times_of_a_slow_caller():
-    def list_schedules(interval_s):
-        pacer = CallPacer(period_s=1 / 15, lead_s=0.025)
-        return [
-            pacer.observe_call(index * interval_s, previous_capture_s=0, previous_result_s=0) for index in range(10)
-        ]
-
-    plain_schedules, detailed_schedules = list_schedules(0.3), list_schedules(0.4)
-    with expect_open_bug():
-        assert detailed_schedules == plain_schedules
 
 
 @pytest.mark.xfail(reason="bug 316: the video and the secret identify a head in 5 minutes", raises=OpenBugError)

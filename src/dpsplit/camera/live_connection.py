@@ -5,7 +5,6 @@ H.264 and H.265 over RTSP use the client in `dpsplit.camera.rtsp`. Other codecs 
 
 import abc
 import contextlib
-import itertools
 import logging
 import math
 import ssl
@@ -19,6 +18,7 @@ from typing import NamedTuple
 import av
 
 from dpsplit.camera import containers
+from dpsplit.camera.nominal_rate import TimestampSteps
 from dpsplit.camera.picture import Picture, PictureBuilder
 from dpsplit.camera.rtsp.access_units import Stamp
 from dpsplit.camera.rtsp.client import InvalidUrlError, OtherCodecError, RtspClient
@@ -204,13 +204,16 @@ def probe_live_source(source: VideoSource) -> VideoProperties:
     """The rate is that of the timestamps. An SPS often states none, or the camera's maximum."""
     with open_connection(source, threading.Event()) as connection:
         pictures = connection.read_pictures()
-        picture = _read_first_picture(source, pictures).picture
-        times_s = [0.0]
+        first = _read_first_picture(source, pictures)
+        steps = TimestampSteps()
+        intervals_s = steps.list_intervals_s(first.timestamp_s)
         for each in pictures if source.kind == "rtsp" else ():
-            times_s.append(each.time_s)
-            if len(times_s) > _PROBE_FRAME_COUNT or (each.time_s >= _MAX_PROBE_DURATION_S and len(times_s) > 2):
+            intervals_s += steps.list_intervals_s(each.timestamp_s)
+            is_long = sum(intervals_s) >= _MAX_PROBE_DURATION_S and len(intervals_s) > 1
+            if len(intervals_s) >= _PROBE_FRAME_COUNT or is_long:
                 break
-    fps = _choose_fps(connection.stated_fps, [later - earlier for earlier, later in itertools.pairwise(times_s)])
+    picture = first.picture
+    fps = _choose_fps(connection.stated_fps, intervals_s)
     return VideoProperties(picture.letterbox, fps, connection.duration_s, fps, orientation=picture.orientation)
 
 

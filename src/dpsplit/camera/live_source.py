@@ -23,7 +23,11 @@ _logger = logging.getLogger(__name__)
 def read_live_frames(source: VideoSource, fps: float, stop: threading.Event) -> Iterator[SourceFrame]:
     """Return if `stop` is set, or at the end of a recording whose duration the server has stated."""
     schedule = LiveSchedule(
-        fps, source.max_fps, has_min_interval=source.has_min_interval, can_raise_rate=source.can_raise_rate
+        fps,
+        source.max_fps,
+        has_min_interval=source.has_min_interval,
+        can_raise_rate=source.can_raise_rate,
+        get_started_slot=source.get_started_slot,
     )
     backoff = ReconnectionBackoff()
     recording_end = _RecordingEnd(source)
@@ -59,10 +63,12 @@ def _schedule_frames(
     for live in connection.read_pictures():
         is_repeated = repetitions.record_picture(live)
         schedule.add_idle_time(live.idle_s)
-        frame_index = schedule.admit_frame(live.time_s, time.monotonic(), arrived_at_s=live.arrived_at_s)
+        frame_index = schedule.admit_frame(
+            live.time_s, time.monotonic(), arrived_at_s=live.arrived_at_s, timestamp_s=live.timestamp_s
+        )
         if frame_index is not None:
             # The kernel gives a frame that has waited in the socket the arrival time of later data.
-            due_at_s = math.inf if live.is_reordered else schedule.source_time_s + schedule.assignment.offset_s
+            due_at_s = math.inf if live.is_reordered else schedule.due_at_s
             yield SourceFrame(
                 frame_index,
                 time.time(),

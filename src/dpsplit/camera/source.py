@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Literal, NamedTuple
 
 from dpsplit.camera.picture import Picture
-from dpsplit.camera.video_schedule import SlotAssignment
+from dpsplit.camera.video_schedule import SlotAssignment, StartedSlot
 from dpsplit.common.errors import DpsplitError, InvalidInputError, UnavailableError
 from dpsplit.detector.frames import Letterbox, Pixels
 
@@ -48,6 +48,7 @@ class VideoSource:
     may_loop: bool = True  # if False, a file's segment is repeated also under new timestamps
     on_backlog: Callable[[SlotAssignment], object] | None = None  # called in the reading thread, before it reconnects
     can_raise_rate: Callable[[], bool] | None = None  # see `LiveSchedule`
+    get_started_slot: Callable[[], StartedSlot | None] | None = None  # see `LiveSchedule`
 
     @property
     def is_live(self) -> bool:

@@ -4,17 +4,17 @@ A time is the timestamp plus an offset. A timestamp that repeats, steps back, or
 arrival allows is replaced with the previous time plus the usual interval. That replacement proposes a new offset.
 The next frame takes whichever offset fits it better, so an outlier changes nothing, and a step is removed.
 
-Arrival times depend on the size of frames, and so on pixels. They decide nothing while timestamps are regular.
+Arrival times depend on the size of frames, and so on pixels. So these times choose a frame's slot, and move no slot.
 """
 
 import collections
 import math
 import statistics
 
+from dpsplit.camera.nominal_rate import MIN_STEP_S, TimestampSteps
 from dpsplit.camera.video_schedule import STALL_TIMEOUT_S
 from dpsplit.common.errors import UnavailableError
 
-_MIN_STEP_S = 0.002  # a muxer may add one tick to a repeated timestamp
 _MAX_REGULAR_STEP_FACTOR = 1.5  # of the usual interval. A longer step needs an arrival that confirms it.
 _EARLINESS_FACTOR = 0.75  # of the usual interval: how much earlier than all others a frame may arrive
 _MIN_EARLINESS_S = 0.03
@@ -29,8 +29,8 @@ class TimeAxis:
 
     def __init__(self) -> None:
         self._intervals_s = collections.deque[float](maxlen=_INTERVAL_COUNT)
-        self._timestamp_s: float | None = None
-        self._repetition_count = 0  # of that timestamp
+        self._steps = TimestampSteps()
+        self._has_frame = False
         self._time_s = 0.0
         self._arrived_at_s = 0.0
         self._trusted_time_s = 0.0  # of the latest frame whose timestamp was not replaced
@@ -40,25 +40,17 @@ class TimeAxis:
 
     def convert_timestamp(self, timestamp_s: float, arrived_at_s: float) -> float:
         """Return the frame's time since the connection's first frame."""
-        if self._timestamp_s is None:
+        self._intervals_s.extend(self._steps.list_intervals_s(timestamp_s)[:1])
+        if not self._has_frame:
             self._offset_s = self._proposed_offset_s = -timestamp_s
             time_s = 0.0
         else:
-            self._record_step(timestamp_s - self._timestamp_s)
             time_s = self._choose_time_s(timestamp_s, arrived_at_s)
         self._lead_s = max(self._lead_s - _MAX_CLOCK_DRIFT * (time_s - self._time_s), time_s - arrived_at_s)
-        self._timestamp_s = timestamp_s
+        self._has_frame = True
         self._time_s = time_s
         self._arrived_at_s = arrived_at_s
         return time_s
-
-    def _record_step(self, step_s: float) -> None:
-        if abs(step_s) < _MIN_STEP_S:
-            self._repetition_count += 1
-            return
-        if 0 < step_s <= STALL_TIMEOUT_S:
-            self._intervals_s.append(step_s / (1 + self._repetition_count))
-        self._repetition_count = 0
 
     def _choose_time_s(self, timestamp_s: float, arrived_at_s: float) -> float:
         interval_s = statistics.median_low(self._intervals_s or [_DEFAULT_INTERVAL_S])
@@ -66,7 +58,7 @@ class TimeAxis:
         earliness_s = max(_EARLINESS_FACTOR * interval_s, _MIN_EARLINESS_S)
         max_step_s = max(_MAX_REGULAR_STEP_FACTOR * interval_s, elapsed_s + earliness_s)
         steps_s = [timestamp_s + offset_s - self._time_s for offset_s in (self._offset_s, self._proposed_offset_s)]
-        valid_steps_s = [step_s for step_s in steps_s if _MIN_STEP_S <= step_s <= max_step_s]
+        valid_steps_s = [step_s for step_s in steps_s if MIN_STEP_S <= step_s <= max_step_s]
         if valid_steps_s:
             time_s = self._time_s + min(valid_steps_s, key=lambda step_s: abs(step_s - interval_s))
             self._offset_s = self._proposed_offset_s = time_s - timestamp_s
@@ -77,6 +69,6 @@ class TimeAxis:
         time_s = self._time_s + interval_s
         pause_s = min(elapsed_s, arrived_at_s - self._arrived_at_s) - interval_s
         skipped_count = round(pause_s / interval_s) if pause_s > _MIN_PAUSE_S else 0
-        if not self._repetition_count:  # the next timestamp counts from the first frame that had this one
+        if not self._steps.repetition_count:  # the next timestamp counts from the first frame that had this one
             self._proposed_offset_s = time_s + skipped_count * interval_s - timestamp_s
         return time_s

@@ -1,7 +1,7 @@
 """Which frames of a source are used. Decisions read timestamps and the clock, never pixels.
 
-A live source's *slots* are its predicted timestamps, planned some seconds ahead from the earlier timestamps alone.
-Arrival times depend on the frames' sizes, so they only give `SlotAssignment.offset_s`.
+A live source's *slots* are planned some seconds ahead from its nominal rate alone. Arrival times depend on the frames'
+sizes, and so do the repaired timestamps. Both only decide which slot a frame takes, and `SlotAssignment.offset_s`.
 """
 
 import collections
@@ -14,6 +14,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from dpsplit.camera.nominal_rate import NominalRate, remove_gaps
+from dpsplit.camera.slot_plan import Slot, SlotPlan
 from dpsplit.common.errors import UnavailableError
 from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S
 
@@ -23,17 +25,15 @@ WARM_UP_S = 1.0
 _MAX_BACKLOG_S = 2.0
 # Slots are planned this far ahead, which exceeds any backlog, so the time of their planning does not show.
 _PLAN_LEAD_S = 2.5
-_MIN_PLAN_LEAD_COUNT = 3  # intervals
 _BACKLOG_PLAN_LEAD_S = 30.0  # covers a reconnection and the wait for its keyframe
-_FIT_INTERVAL_S = 0.5
-_MAX_EXACT_ERROR_S = 0.0002  # of a prediction; a smaller one saves the next fit
-_SHORT_FIT_S = 1.5  # shows a change of the rate
-_MIN_SHORT_FIT_COUNT = 7  # timestamps
-_MAX_FIT_COUNT = 300
-_MAX_FIT_DEVIATIONS = 4  # of the short fit's interval from the long fit's; above them, the rate has changed
-_RATE_HOLD_S = 10.0  # for which the slots keep their rate while a source omits frames, as a smart codec does
-_MAX_MULTIPLE_ERROR = 0.2
-_MIN_GAP_FACTOR = 1.7  # an interval of this many usual ones has lost a frame
+# Frames move to other slots if the link's captures are this far from theirs, as after a drift without offloading.
+_MAX_SLOT_ERROR_S = 0.25
+_MAX_STARTED_SLOT_AGE_S = 2.0  # an older slot may precede the link's anchor
+_MAX_EXACT_JITTER_S = 0.001  # below which the frames' phase follows each timestamp
+_MIN_EXACT_FRACTION = 0.75  # of the intervals
+_JITTER_PHASE_GAIN = 1 / 16
+_JITTER_WINDOW_COUNT = 24  # intervals
+_JITTER_UPDATE_COUNT = 8
 _JITTER_TOLERANCE_FACTOR = 2.5  # times the timestamps' deviation
 _ARRIVAL_WINDOW_S = 1.0
 _MAX_PROMPT_FRACTION = 0.75  # of the interval between two frames, within which a frame counts as read at once
@@ -51,7 +51,6 @@ _TIMESTAMP_TOLERANCE_S = 0.002  # Matroska rounds timestamps to milliseconds
 _PERIOD_PHASE = 0.25
 # A frame that has come just after an empty period lies this far inside that period from then on.
 _LATE_PERIOD_PHASE = 0.9
-_ROUNDING_TOLERANCE = 1e-6  # in periods; a token bucket's rate has more slack than this
 
 
 class BacklogError(UnavailableError):
@@ -65,10 +64,11 @@ class FramePlan(NamedTuple):
     timestamps_s: NDArray[np.float64]
 
 
-class Slot(NamedTuple):
-    number: int
-    time_s: float  # on the source's time axis
-    tolerance_s: float  # by which the timestamp of its frame may differ
+class StartedSlot(NamedTuple):
+    """A slot as the link has run it."""
+
+    time_s: float  # on the plan's time axis
+    captured_at_s: float  # predicted
 
 
 class SlotAssignment(NamedTuple):
@@ -76,128 +76,31 @@ class SlotAssignment(NamedTuple):
 
     slot: Slot | None  # None until the plan has followed a rise of the frame rate
     planned_slots: tuple[Slot, ...]  # `slot`, and all later ones
-    offset_s: float  # from a timestamp to the earliest arrival of its frame; it depends on pixels
+    offset_s: float  # from a slot's time to the earliest arrival of its frame; it depends on pixels
     busy_s: float = 0.0  # since the previous frame that passed, the time in which the reader did not wait for data
     is_reordered: bool = False  # the source sends frames out of order
+    connection_number: int = 0  # the link takes one anchor for each
 
 
-class _Fit(NamedTuple):
-    """The timestamps are `origin_s` plus multiples of `interval_s`."""
+class _JitterMeter:
+    """Measures how uneven the frames' times are."""
 
-    origin_s: float
-    interval_s: float
-    deviation_s: float = 0.0  # of a timestamp
-    interval_error_s: float = 0.0
+    def __init__(self) -> None:
+        self._intervals_s = collections.deque[float](maxlen=_JITTER_WINDOW_COUNT)
+        self._interval_count = 0
+        self.is_exact = True  # apart from single steps
+        self.deviation_s = 0.0  # of a time from a constant rate
 
-
-def _fit_timestamps(times_s: NDArray[np.float64]) -> _Fit:
-    """Fit a line to at least two rising timestamps. A lost frame leaves a gap, unless the frames come in bursts."""
-    intervals_s = np.diff(times_s)
-    usual_s = intervals_s[intervals_s <= 3 * np.sort(intervals_s)[len(intervals_s) * 3 // 4]].mean()
-    ratios = intervals_s / usual_s
-    has_bursts = np.count_nonzero(ratios < 0.25) > len(ratios) / 4
-    return _fit_line(times_s, np.where((ratios > _MIN_GAP_FACTOR) & (not has_bursts), ratios.round(), 1))
-
-
-def _fit_full_rate(times_s: NDArray[np.float64], min_interval_s: float) -> _Fit | None:
-    """Return the grid of a source that omits frames, if its intervals are multiples of at least `min_interval_s`."""
-    intervals_s = np.diff(times_s)
-    usual_s = intervals_s[intervals_s < _MIN_GAP_FACTOR * intervals_s.min()].mean()
-    ratios = intervals_s / usual_s
-    has_multiples = ratios.max() > _MIN_GAP_FACTOR and np.abs(ratios - ratios.round()).max() < _MAX_MULTIPLE_ERROR
-    return _fit_line(times_s, ratios.round()) if has_multiples and usual_s >= min_interval_s else None
-
-
-def _fit_line(times_s: NDArray[np.float64], step_counts: NDArray[np.float64]) -> _Fit:
-    indexes = np.append(0, np.cumsum(step_counts))
-    centered_indexes = indexes - indexes.mean()
-    centered_times_s = times_s - times_s.mean()
-    index_spread = centered_indexes @ centered_indexes
-    interval_s = float(centered_indexes @ centered_times_s / index_spread)
-    deviation_s = float(np.std(centered_times_s - interval_s * centered_indexes))
-    origin_s = float(times_s.mean() + interval_s * centered_indexes[-1])
-    return _Fit(origin_s, interval_s, deviation_s, deviation_s / math.sqrt(index_spread))
-
-
-class _SlotPlan:
-    """Predicts timestamps from earlier ones, and gives a slot to at most one per `period_s` on average."""
-
-    def __init__(self, period_s: float, *, has_min_interval: bool) -> None:
-        self.period_s = period_s
-        self._has_min_interval = has_min_interval
-        self._times_s: collections.deque[float] = collections.deque(maxlen=_MAX_FIT_COUNT)
-        self._fit = _Fit(0, period_s)
-        self._is_fit_exact = False  # it has predicted every timestamp since it was computed
-        self._fitted_at_s = -math.inf
-        self.slots: collections.deque[Slot] = collections.deque()  # that no frame has taken or passed
-        self.last_slot = Slot(-1, -math.inf, 0)
-        self._due_s = -math.inf  # the next slot's time, if the source had a frame at every time
-
-    def start_connection(self) -> None:
-        self._times_s.clear()
-        self._is_fit_exact = False
-        self._fitted_at_s = -math.inf
-
-    def shift_timestamps(self, shift_s: float) -> None:
-        """Move the connection's timestamps onto the schedule's time axis."""
-        self._times_s = collections.deque((time_s + shift_s for time_s in self._times_s), _MAX_FIT_COUNT)
-
-    def add_timestamp(self, time_s: float) -> None:
-        if self._is_fit_exact:
-            errors_s = time_s - self.snap_timestamp(time_s), time_s - self._times_s[-1] - self._fit.interval_s
-            self._is_fit_exact = max(map(abs, errors_s)) < _MAX_EXACT_ERROR_S
-        self._times_s.append(time_s)
-
-    def snap_timestamp(self, time_s: float) -> float:
-        """Return the predicted timestamp that is nearest to `time_s`."""
-        origin_s, interval_s, _, _ = self._fit
-        return origin_s + round((time_s - origin_s) / interval_s) * interval_s
-
-    def extend_plan(self, lead_s: float) -> None:
-        """Plan the slots from the latest timestamp until at least `lead_s` after it."""
-        time_s = self._times_s[-1]
-        if time_s < self._fitted_at_s + _FIT_INTERVAL_S and self.last_slot.time_s >= time_s + lead_s:
+    def observe_interval(self, interval_s: float, nominal_interval_s: float) -> None:
+        self._intervals_s.append(interval_s)
+        self._interval_count += 1
+        if self._interval_count % _JITTER_UPDATE_COUNT:
             return
-        self._fitted_at_s = time_s
-        if not self._is_fit_exact:
-            self._fit = self._fit_grid()
-            self._is_fit_exact = len(self._times_s) >= _MIN_SHORT_FIT_COUNT
-        origin_s, interval_s, deviation_s, _ = self._fit
-        is_decimated = interval_s * _RATE_TOLERANCE < self.period_s
-        tolerance_s = max(interval_s / 2, 0 if is_decimated else _JITTER_TOLERANCE_FACTOR * deviation_s)
-        end_s = time_s + max(lead_s + _FIT_INTERVAL_S, _MIN_PLAN_LEAD_COUNT * max(interval_s, self.period_s))
-        self._due_s = max(self._due_s, time_s - interval_s / 4)
-        while self.last_slot.time_s < end_s:
-            min_gap_s = self.period_s * (1 - _ROUNDING_TOLERANCE) if self._has_min_interval else interval_s / 2
-            earliest_s = max(self._due_s - interval_s / 4, self.last_slot.time_s + min_gap_s)
-            slot_s = origin_s + math.ceil((earliest_s - origin_s) / interval_s) * interval_s
-            self.last_slot = Slot(self.last_slot.number + 1, slot_s, tolerance_s)
-            self.slots.append(self.last_slot)
-            self._due_s = max(self._due_s, slot_s - max(interval_s, self.period_s)) + self.period_s
-
-    def take_slot(self, time_s: float) -> Slot | None:
-        slots = self.slots
-        while slots[0].time_s + slots[0].tolerance_s < time_s:
-            slots.popleft()
-        return slots.popleft() if slots[0].time_s - slots[0].tolerance_s <= time_s else None
-
-    def _fit_grid(self) -> _Fit:
-        times_s = np.array(self._times_s)
-        if len(times_s) < 3:
-            return _Fit(times_s[-1], self._fit.interval_s)
-        recent_times_s = times_s[min(int(times_s.searchsorted(times_s[-1] - _RATE_HOLD_S)), len(times_s) - 3) :]
-        full_rate_fit = _fit_full_rate(recent_times_s, self.period_s / _RATE_TOLERANCE)
-        if full_rate_fit is not None:
-            return full_rate_fit
-        short_count = max(_MIN_SHORT_FIT_COUNT, int(np.sum(times_s > times_s[-1] - _SHORT_FIT_S)))
-        short_fit = _fit_timestamps(times_s[-short_count:])
-        long_fit = _fit_timestamps(times_s)
-        max_error_s = _MAX_FIT_DEVIATIONS * short_fit.interval_error_s + _ROUNDING_TOLERANCE * short_fit.interval_s
-        is_steady = abs(long_fit.interval_s - short_fit.interval_s) <= max_error_s
-        if is_steady and long_fit.deviation_s <= _MAX_FIT_DEVIATIONS * short_fit.deviation_s + _TIMESTAMP_TOLERANCE_S:
-            return long_fit
-        self._times_s = collections.deque(times_s[-short_count:].tolist(), _MAX_FIT_COUNT)
-        return short_fit
+        intervals_s = remove_gaps(np.array(self._intervals_s), nominal_interval_s)
+        if len(intervals_s):
+            errors_s = np.abs(intervals_s - np.median(intervals_s))
+            self.is_exact = bool(np.mean(errors_s < _MAX_EXACT_JITTER_S) > _MIN_EXACT_FRACTION)
+            self.deviation_s = float((intervals_s - intervals_s.mean()).cumsum().std())
 
 
 class _ArrivalEnvelope:
@@ -206,7 +109,7 @@ class _ArrivalEnvelope:
     def __init__(self) -> None:
         self._minima: collections.deque[tuple[float, float]] = collections.deque(maxlen=5)  # delay and time, by window
         self._window_end_s = -math.inf
-        self._drift = 0.0  # of a slow clock; the minimum itself follows a fast one
+        self.drift = 0.0  # of a slow clock; the minimum itself follows a fast one
 
     def observe_delay(self, time_s: float, delay_s: float) -> None:
         minima = self._minima
@@ -216,13 +119,13 @@ class _ArrivalEnvelope:
             drifts = [
                 (later[0] - earlier[0]) / (later[1] - earlier[1]) for earlier, later in itertools.pairwise(minima)
             ]
-            self._drift = max(0, min(drifts[-3:])) if len(drifts) > 1 else 0
+            self.drift = max(0, min(drifts[-3:])) if len(drifts) > 1 else 0
             self._window_end_s = time_s + _ARRIVAL_WINDOW_S
             minima.append((delay_s, time_s))
 
     def predict_delay_s(self, time_s: float) -> float:
         """Return the least delay that a frame with the timestamp `time_s` could have had."""
-        return min(each_s + self._drift * (time_s - at_s) for each_s, at_s in list(self._minima)[-3:])
+        return min(each_s + self.drift * (time_s - at_s) for each_s, at_s in list(self._minima)[-3:])
 
 
 class _PeriodGrid:
@@ -369,7 +272,7 @@ class LiveSchedule:
 
     Frame indexes count the periods of `fps`. They start at the monotonic clock's count, and rise across connections.
     `fps` rises up to `max_fps` if the source becomes faster, as that of a camera does at dawn, once `can_raise_rate`
-    agrees. With `has_min_interval`, a slot also needs a whole period since the previous one.
+    agrees. `get_started_slot` returns the link's latest slot.
     """
 
     def __init__(
@@ -379,31 +282,36 @@ class LiveSchedule:
         *,
         has_min_interval: bool = False,
         can_raise_rate: Callable[[], bool] | None = None,
+        get_started_slot: Callable[[], StartedSlot | None] | None = None,
     ) -> None:
         self.fps = fps
         self._max_fps = max_fps
         self._can_raise_rate = can_raise_rate
-        self._plan = _SlotPlan(1 / fps, has_min_interval=has_min_interval)
+        self._get_started_slot = get_started_slot
+        self._plan = SlotPlan(1 / fps, has_min_interval=has_min_interval)
+        self._rate = NominalRate(1 / fps)
+        self._jitter = _JitterMeter()
+        self._connection_number = 0
+        self._phase_s = 0.0  # from `source_time_s` to the plan's time axis
         self._frame_index = -1
-        # Both are of the latest frame that passed.
+        # These are of the latest frame that passed.
         self.source_time_s = 0.0
+        self.due_at_s = 0.0  # the earliest arrival that its timestamp allows
         self.assignment = SlotAssignment(None, (), 0)
         self.clock = BacklogMonitor()
         self.start_connection(0)
 
     def start_connection(self, now_s: float) -> None:
         self.clock.start_connection()
-        self._plan.start_connection()
+        self._rate.start_connection()
+        self._connection_number += 1
         self._envelope = _ArrivalEnvelope()
         self._ready_at_s = now_s + WARM_UP_S
         self._advanced_at_s = now_s
         self._latest_time_s = -math.inf
         self._idle_s = self._busy_s = 0.0
-        self._window_start_s = -math.inf
-        self._window_frame_count = 0
-        self._was_faster = False
-        self._faster_fps: float | None = None
-        self._axis_offset_s: float | None = None  # from the connection's timestamps to the schedule's time axis
+        self._faster_since_s = math.inf
+        self._axis_offset_s: float | None = None  # from the connection's times to `source_time_s`
 
     def add_idle_time(self, duration_s: float) -> None:
         """Count time in which the decoder waited for data. A delay that grows in that time is not the decoder's."""
@@ -412,11 +320,16 @@ class LiveSchedule:
     def hold_slots(self) -> SlotAssignment:
         """Plan far ahead after a backlog. A pause of the slots would show a gap whose cause is in the pixels."""
         if self._axis_offset_s is not None:
-            self._plan.extend_plan(_BACKLOG_PLAN_LEAD_S)
-        return SlotAssignment(None, tuple(self._plan.slots), self.assignment.offset_s)
+            self._plan.extend_plan(self.source_time_s + self._phase_s, _BACKLOG_PLAN_LEAD_S)
+        return self.assignment._replace(slot=None, planned_slots=tuple(self._plan.slots))
 
-    def admit_frame(self, time_s: float | None, now_s: float, *, arrived_at_s: float | None = None) -> int | None:
-        """Return the index of a frame decoded at `now_s`, or None to skip it. UnavailableError ends the connection."""
+    def admit_frame(
+        self, time_s: float | None, now_s: float, *, arrived_at_s: float | None = None, timestamp_s: float | None = None
+    ) -> int | None:
+        """Return the index of a frame decoded at `now_s`, or None to skip it. UnavailableError ends the connection.
+
+        `timestamp_s` is the one that the source has sent, if `time_s` is repaired.
+        """
         if time_s is None or time_s <= self._latest_time_s:
             if time_s is not None and time_s < self._latest_time_s - _MAX_REORDERING_S:
                 raise UnavailableError("the source's timestamps were reset")
@@ -436,51 +349,73 @@ class LiveSchedule:
             self._envelope.observe_delay(time_s, arrived_at_s - time_s)
         delay_s = self._envelope.predict_delay_s(time_s)
         self._idle_s = 0.0
-        self._plan.add_timestamp(time_s + (self._axis_offset_s or 0))
-        if is_first_frame or now_s < self._ready_at_s:
+        self._rate.max_held_fps = _RATE_TOLERANCE * self.fps
+        self._rate.observe_timestamp(time_s if timestamp_s is None else timestamp_s)
+        if is_first_frame:
+            return None
+        self._jitter.observe_interval(intervals_s[0], self._rate.interval_s)
+        if now_s < self._ready_at_s:
             return None
         if lag_s > _MAX_BACKLOG_S:
             raise BacklogError(f"the source's frames arrive more than {_MAX_BACKLOG_S:g} s late")
-        self._follow_rate(time_s)
+        self._follow_rate()
         if self._axis_offset_s is None:
             self._axis_offset_s = self._join_axis(time_s + delay_s) - time_s
-            self._plan.shift_timestamps(self._axis_offset_s)
-        return self._assign_slot(time_s + self._axis_offset_s, delay_s - self._axis_offset_s)
+        self._follow_link(self._axis_offset_s, now_s)
+        return self._assign_slot(time_s + self._axis_offset_s, time_s + delay_s)
 
-    def _join_axis(self, arrived_at_s: float) -> float:
-        """Return the time of a connection's first frame. It takes a planned slot, if the plan has not run out."""
-        time_s = max(arrived_at_s - self.assignment.offset_s, self.source_time_s + 1 / self.fps)
-        if time_s < self._plan.last_slot.time_s:
-            return self._plan.snap_timestamp(time_s)
-        return math.ceil(time_s * self.fps) / self.fps
+    def _join_axis(self, due_at_s: float) -> float:
+        """Return the `source_time_s` of a connection's first frame, and move that frame onto the plan's grid."""
+        time_s = self.source_time_s + max(due_at_s - self.due_at_s, 1 / self.fps)
+        self._phase_s = self._plan.snap_time(time_s + self._phase_s) - time_s
+        return time_s
 
-    def _assign_slot(self, time_s: float, offset_s: float) -> int | None:
+    def _follow_link(self, axis_offset_s: float, now_s: float) -> None:
+        """Move the frames by whole intervals if the link's slots are far from them. Requests correct the rest."""
+        started = self._get_started_slot() if self._get_started_slot else None
+        interval_s = self._rate.interval_s
+        if started is None or now_s > started.captured_at_s + _MAX_STARTED_SLOT_AGE_S + interval_s:
+            return
+        time_s = started.time_s - self._phase_s - axis_offset_s
+        error_s = time_s + self._envelope.predict_delay_s(time_s) - started.captured_at_s
+        if abs(error_s) > _MAX_SLOT_ERROR_S:
+            self._phase_s += math.trunc(error_s / (1 + self._envelope.drift) / interval_s) * interval_s
+
+    def _assign_slot(self, time_s: float, due_at_s: float) -> int | None:
         plan = self._plan
-        plan.extend_plan(_PLAN_LEAD_S)
-        slot = plan.take_slot(time_s)
-        min_gap_s = min(time_s - self.source_time_s, plan.slots[0].time_s - time_s)
+        rate = self._rate
+        plan_time_s = time_s + self._phase_s
+        plan.extend_plan(plan_time_s, _PLAN_LEAD_S)
+        is_decimated = rate.interval_s * _RATE_TOLERANCE < plan.period_s
+        jitter_s = 0 if is_decimated else _JITTER_TOLERANCE_FACTOR * self._jitter.deviation_s
+        slot = plan.take_slot(plan_time_s, jitter_s)
+        min_gap_s = min(time_s - self.source_time_s, plan.slots[0].time_s - plan_time_s)
         if slot is None and min_gap_s < plan.period_s - _TIMESTAMP_TOLERANCE_S / 4:
             return None
+        if slot and rate.is_confirmed and slot.interval_s == rate.interval_s:
+            gain = 1 if self._jitter.is_exact else _JITTER_PHASE_GAIN
+            self._phase_s += gain * (slot.time_s - plan_time_s)
         self._frame_index = max(self._frame_index + 1, math.floor(time_s * self.fps + _PERIOD_PHASE))
         self.source_time_s = time_s
-        planned_slots = (slot, *plan.slots) if slot else tuple(plan.slots)
-        self.assignment = SlotAssignment(slot, planned_slots, offset_s, max(self._busy_s, 0))
+        self.due_at_s = due_at_s
+        self.assignment = SlotAssignment(
+            slot,
+            (slot, *plan.slots) if slot else tuple(plan.slots),
+            due_at_s - time_s - self._phase_s,
+            max(self._busy_s, 0),
+            connection_number=self._connection_number,
+        )
         self._busy_s = 0.0
         return self._frame_index
 
-    def _follow_rate(self, time_s: float) -> None:
-        """Take the rate of the second of two faster windows, since the first may hold the change."""
-        if self._faster_fps is not None and (self._can_raise_rate is None or self._can_raise_rate()):
-            self.fps = self._faster_fps
-            self._plan.period_s = 1 / self.fps
-            self._faster_fps = None
-        self._window_frame_count += 1
-        duration_s = time_s - self._window_start_s
-        if duration_s < _RATE_WINDOW_S:
-            return
-        fps = min(round(self._window_frame_count / duration_s, 1), self._max_fps)
+    def _follow_rate(self) -> None:
+        """Give the plan the nominal rate, and raise `fps` to it once it has been higher for a while."""
+        rate = self._rate
+        self._plan.interval_s = rate.interval_s
+        fps = min(round(1 / rate.interval_s, 1), self._max_fps)
         is_faster = fps > _RATE_TOLERANCE * self.fps
-        self._faster_fps = fps if is_faster and self._was_faster else None
-        self._window_start_s = time_s
-        self._window_frame_count = 0
-        self._was_faster = is_faster
+        self._faster_since_s = min(self._faster_since_s, rate.elapsed_s) if is_faster else math.inf
+        is_due = rate.elapsed_s >= self._faster_since_s + _RATE_WINDOW_S
+        if is_due and (self._can_raise_rate is None or self._can_raise_rate()):
+            self.fps = fps
+            self._plan.period_s = 1 / fps

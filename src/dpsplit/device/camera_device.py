@@ -16,20 +16,19 @@ from typing import Any
 
 import numpy as np
 
-from dpsplit.camera.video_schedule import SlotAssignment
+from dpsplit.camera.video_schedule import SlotAssignment, StartedSlot
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.common.tasks import run_concurrently, wait_with_timeout
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.images import PlanarImage
 from dpsplit.device import link_messages
-from dpsplit.device.call_pacer import CallPacer
 from dpsplit.device.driver import lock_device_key
 from dpsplit.device.frame_processor import FrameProcessor, ProcessedFrame
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
 from dpsplit.device.link_connection import LinkConnection
 from dpsplit.device.link_process import OpenCamera
-from dpsplit.device.live_timing import LiveTiming
+from dpsplit.device.live_timing import LiveTiming, round_anchor_s
 from dpsplit.device.model_work import ModelWork
 from dpsplit.device.models import load_first_model
 from dpsplit.device.network_selector import NetworkSelector
@@ -123,13 +122,14 @@ class CameraDevice:
         self._has_asked_accountant = self._has_accountant = self._has_ended = False
         # Of a live source:
         self._timing = LiveTiming()
+        self.started_slot: StartedSlot | None = None  # the latest one; any thread may read it
         self._previous_frame_s = -math.inf
         # Of a file:
         self._file_position = 0
         self._frame_permits = threading.Semaphore(0)
         # Of the Python interface:
-        self._calls = CallPacer(1 / camera.view.fps, self._call_lead_s)
-        self._slot_capture_s = self._message_at_s = self._result_at_s = -math.inf
+        self._are_slots_paused = True
+        self._message_at_s = -math.inf
 
     async def run_with_producer(self, link: LinkConnection, coroutine: Coroutine[Any, Any, object]) -> None:
         """Run the device until `coroutine`, which submits the frames, ends. Raise any error of its link."""
@@ -223,11 +223,9 @@ class CameraDevice:
         return int(numbers[position]) if position < len(numbers) else None
 
     def _start_calls(self, called_at_s: float) -> None:
-        start = self._calls.observe_call(
-            called_at_s, previous_capture_s=self._slot_capture_s, previous_result_s=self._result_at_s
-        )
-        if start is not None:
-            self._send_message(start)
+        if self._are_slots_paused:
+            self._are_slots_paused = False
+            self._send_message(link_messages.StartCalls(round_anchor_s(called_at_s), self._call_lead_s))
 
     def _send_slots(self, assignment: SlotAssignment) -> None:
         plan = self._timing.build_plan(assignment)
@@ -237,10 +235,13 @@ class CameraDevice:
     def _pass_frame(self, processed: ProcessedFrame) -> None:
         if self._has_ended:
             return
-        assignment = processed.frame.assignment
+        frame = processed.frame
+        assignment = frame.assignment
         has_slot = processed.slot_number is not None or self._camera.awaits_results
         if has_slot:
             timing = self._timing.observe_frame(assignment, time.monotonic()) if assignment else None
+            if self._camera.awaits_results:
+                timing = link_messages.SlotTiming(frame.captured_at_s - frame.rate_wait_s)
             self._send_message(processed.build_message(timing))
         if assignment is not None:
             self._send_slots(assignment)
@@ -255,8 +256,7 @@ class CameraDevice:
             self._on_result(result)
             return
         # The time of the caller's next frame must not show how long these boxes took.
-        self._result_at_s = max(self._message_at_s, self._results.expired_at_s)
-        delay_s = self._result_at_s + self._hold_time_s - time.monotonic()
+        delay_s = max(self._message_at_s, self._results.expired_at_s) + self._hold_time_s - time.monotonic()
         self._loop.call_later(delay_s, functools.partial(self._on_result, result))
 
     def _handle_message(self, message: object) -> None:
@@ -269,7 +269,7 @@ class CameraDevice:
             case link_messages.RequestFrames():
                 self._frame_permits.release(message.frame_count)
             case link_messages.SlotsPaused():
-                self._calls.is_paused = True
+                self._are_slots_paused = True
                 if self._results.has_pending_frames:
                     self._start_calls(time.monotonic())
             case link_messages.LinkOnline():
@@ -286,9 +286,8 @@ class CameraDevice:
                 self._model_work.handle_message(message)
 
     def _handle_slot(self, slot: link_messages.SlotStarted) -> None:
+        self.started_slot = StartedSlot(slot.time_s, slot.captured_at_s)
         self._timing.observe_responses(slot.response_times_s, self._results.timeout_s)
-        if slot.frame_index is not None:
-            self._slot_capture_s = slot.captured_at_s
         self._results.handle_slot(slot)
         if self._camera.plan is not None:
             self._frame_permits.release()

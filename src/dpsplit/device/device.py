@@ -5,7 +5,7 @@ A server can time the pixel work of such a device, so a real camera uses `Camera
 
 from collections.abc import Callable
 
-from dpsplit.camera.video_schedule import Slot
+from dpsplit.camera.slot_plan import Slot
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.graphs import Graphs, load_graphs
 from dpsplit.detector.model import Model
@@ -84,7 +84,7 @@ class Device:
 
     def submit_frame(self, frame: Frame) -> None:
         """Detect the frame, and give it a slot `RELEASE_WAIT_S` after its capture."""
-        slot = Slot(frame.index, frame.timestamp_s, 0)
+        slot = Slot(frame.index, frame.timestamp_s)
         self._runner.handle_message(PlanSlots((slot,), frame.captured_at_s - frame.timestamp_s))
         processed = self.processor.process_frame(frame, slot.number)
         self._runner.handle_message(processed.build_message(None))

@@ -4,7 +4,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from dpsplit.camera.video_schedule import Slot
+from dpsplit.camera.slot_plan import Slot
 from dpsplit.common.errors import DpsplitError
 from dpsplit.detector.model import Model
 from dpsplit.device.transitions import DeliverResult
@@ -13,10 +13,10 @@ from dpsplit.privacy.update_mechanism import UpdateMechanism
 
 
 class PlanSlots(Struct, frozen=True):
-    """Append slots to a live source's schedule. `offset_s` is the rounded anchor, which only an empty one takes."""
+    """Append slots to a live source's schedule. A connection's first ones have its rounded anchor as `offset_s`."""
 
     slots: tuple[Slot, ...]
-    offset_s: float
+    offset_s: float | None = None  # from a slot's time to its capture; only a schedule without slots takes it
 
 
 class StartFile(Struct, frozen=True):
@@ -27,20 +27,19 @@ class StartFile(Struct, frozen=True):
 
 
 class StartCalls(Struct, frozen=True):
-    """Start the slots of the Python interface, or change their phase. With `is_single`, one slot follows."""
+    """Start the slots of the Python interface. `captured_at_s` is the rounded anchor."""
 
     captured_at_s: float
     lead_s: float  # from a call to the time at which the link reads its cells
-    is_single: bool = False
 
 
 class SlotTiming(Struct, frozen=True):
-    """The schedule that would suit a live source. It depends on pixels."""
+    """The schedule that would suit a live source or a caller. It depends on pixels."""
 
-    slot_time_s: float  # on the source's time axis
-    captured_at_s: float  # of a frame with that timestamp
-    wait_s: float  # from the capture to the time at which the link reads the cells
-    max_wait_s: float  # with a longer one, replies would be late
+    captured_at_s: float  # the earliest capture of a frame at `slot_time_s`, or the time of a call
+    slot_time_s: float = 0.0  # on the plan's time axis
+    wait_s: float = 0.0  # from the capture to the time at which the link reads the cells
+    max_wait_s: float = 0.0  # with a longer one, replies would be late
 
 
 class FrameDetected(Struct, frozen=True):
@@ -63,6 +62,7 @@ class SlotStarted(Struct, frozen=True):
     frame_index: int | None  # of the frame that was there for the slot
     is_missed: bool  # the slot has a release, which holds no frame's cells
     response_times_s: tuple[float, ...]  # from a slot to its reply, for the replies since the previous message
+    time_s: float = 0.0  # of the slot, on its schedule's time axis
 
 
 class RequestFrames(Struct, frozen=True):

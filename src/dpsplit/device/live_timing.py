@@ -13,7 +13,7 @@ from dpsplit.camera.video_schedule import SlotAssignment
 from dpsplit.device.link_messages import PlanSlots, SlotTiming
 from dpsplit.device.offload_queue import REPLY_TIMEOUT_S
 
-_ANCHOR_STEP_S = 0.02  # an arrival time reaches the link without noise only in these steps
+_ANCHOR_STEP_S = 0.02
 _WINDOW_COUNT = 300  # frames
 _COLD_FRAME_COUNT = 6  # a run's first frames wait for tables and caches, and are soon forgotten
 _UNCOVERED_COUNT = 1  # of the window's frames that a timely wait could cover, this many may miss their slots
@@ -32,6 +32,11 @@ _MIN_SLOW_COUNT = 60  # successive frames, after which a camera is reported as l
 _UPDATE_INTERVAL_COUNT = 4
 
 
+def round_anchor_s(time_s: float) -> float:
+    """Return the only form in which the time of a frame or a call reaches the link without noise."""
+    return math.ceil(time_s / _ANCHOR_STEP_S) * _ANCHOR_STEP_S
+
+
 class LiveTiming:
     """Chooses the wait from a frame's capture to the time at which the link reads its cells.
 
@@ -44,6 +49,7 @@ class LiveTiming:
         self._delays_s: collections.deque[float] = collections.deque(maxlen=_WINDOW_COUNT)
         self._frame_count = 0
         self._planned_number = -1
+        self._connection_number: int | None = None  # of the latest anchor
         self._response_times_s: collections.deque[float] = collections.deque([0], _RESPONSE_WINDOW_COUNT)
         self._timeout_s = self._max_wait_s = REPLY_TIMEOUT_S
         self._wait_s = 0.0
@@ -61,7 +67,11 @@ class LiveTiming:
         if not slots:
             return None
         self._planned_number = slots[-1].number
-        return PlanSlots(slots, math.ceil(assignment.offset_s / _ANCHOR_STEP_S) * _ANCHOR_STEP_S)
+        if assignment.connection_number == self._connection_number:
+            return PlanSlots(slots)
+        self._connection_number = assignment.connection_number
+        anchor_s = round_anchor_s(slots[0].time_s + assignment.offset_s)
+        return PlanSlots(slots, anchor_s - slots[0].time_s)
 
     def observe_responses(self, response_times_s: Iterable[float], timeout_s: float) -> None:
         """Take times from a slot to its reply, and the time from a capture to its local result."""
@@ -76,7 +86,7 @@ class LiveTiming:
         self._update_wait(ready_at_s - captured_at_s)
         self._slow_count = self._slow_count + 1 if self.is_late and self._wait_s > REPLY_TIMEOUT_S / 2 else 0
         return SlotTiming(
-            assignment.slot.time_s, captured_at_s, self._wait_s, math.inf if self.is_late else self._max_wait_s
+            captured_at_s, assignment.slot.time_s, self._wait_s, math.inf if self.is_late else self._max_wait_s
         )
 
     def _update_wait(self, delay_s: float) -> None:

@@ -36,8 +36,12 @@ class FrameMailbox:
         self.is_missed = False  # the present slot has a release, which holds no frame's cells
 
     def add_frame(self, frame: FrameDetected) -> None:
-        """A frame that has missed its slot still states the timing that it needs."""
-        self._timing = frame.timing
+        """A frame that has missed its slot still states the timing that it needs.
+
+        A call that replaces a waiting one keeps that one's timing, which shows how long the caller had no slot.
+        """
+        if frame.slot_number is not None or None not in self._frames:
+            self._timing = frame.timing
         is_expected = frame.slot_number is None or frame.slot_number >= self._schedule.next_number
         if is_expected and len(self._frames) < _MAX_FRAME_COUNT:
             self._frames[frame.slot_number] = frame

@@ -230,6 +230,8 @@ class SlotRunner:
         self.driver.handle_input(due, now_s)
         self._held_outcomes = None
         pending = self._machine.latest_slot
+        if pending.release:
+            schedule.observe_release(reports_miss=pending.release.reports_miss)
         if pending.release and can_carry_request(pending.sequence):
             status = self._requests.observe_statuses(pending.release.statuses)
             if status is not None:
@@ -243,6 +245,7 @@ class SlotRunner:
                 mailbox.frame.frame_index if mailbox.frame else None,
                 mailbox.is_missed,
                 tuple(self._response_times_s),
+                slot.timestamp_s,
             )
         )
         self._response_times_s.clear()
@@ -278,7 +281,7 @@ class SlotRunner:
             self._response_times_s.append(response_time_s)
         if isinstance(self._schedule, CallSlots):
             self._port.read_messages()
-            if not self._schedule.follow_outcome(now_s):
+            if not self._schedule.follow_outcome(outcome.frame_index, now_s):
                 self._port.send_message(link_messages.SlotsPaused())
             self._set_timer(self._schedule.read_at_s)
         self._has_progress.set()

@@ -192,6 +192,7 @@ class VideoPipeline:
             job.source,
             on_backlog=lambda assignment: self._device.plan_slots(assignment),
             can_raise_rate=lambda: self._device.poll_accountant(),
+            get_started_slot=lambda: self._device.started_slot,
         )
         frames = dataclasses.replace(job, source=source).read_frames(
             self._fps if job.source.is_live else job.max_fps, self._stop
