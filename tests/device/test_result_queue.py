@@ -103,6 +103,19 @@ def test_local_result_starts_early_enough_for_the_timers(timer_delay_s):
     assert all(140 < result.latency_ms <= 149 for result in camera.results[1:])
 
 
+def test_one_late_timer_does_not_start_local_results_before_the_expected_replies():
+    camera = Camera(timer_delay_s=0.02)
+    camera.queue.min_timeout_s = 0.142
+    camera.add_frame(0)
+    camera.advance_clock(0.2)
+    camera.timer_delay_s = 0
+    camera.add_frame(1)
+    camera.start_slot(1)
+    camera.advance_clock(0.14)
+    camera.deliver_reply(1)
+    assert [result.source for result in camera.results] == ["local", "offloaded"]
+
+
 def test_stalled_link_delays_no_result():
     camera = Camera()
     camera.start_slot(0, reason=Reason.BUDGET_EXHAUSTED)

@@ -89,7 +89,7 @@ class LiveRun:
         self.link, self.timing = Link(LiveSlots()), LiveTiming()
         schedule = LiveSchedule(fps, get_started_slot=lambda: self.link.started_slot)
         self._response_time_s = response_time_s
-        self.timing.observe_responses([response_time_s] * 60, REPLY_TIMEOUT_S)
+        self.timing.observe_responses([response_time_s] * 60)
         self._arrivals_s = np.maximum.accumulate(START_S + clock_rate * np.asarray(times_s) + delays_s)
         self.passed_indexes, ready_at_s = [], 0
         schedule.start_connection(START_S)
@@ -187,7 +187,7 @@ def test_short_round_trip_gives_late_keyframes_their_slots():
 def test_wait_shrinks_when_the_round_trip_grows():
     timing, schedule, waits_s = LiveTiming(), LiveSchedule(15), []
     for index in range(1, 400):
-        timing.observe_responses([0.02 if index < 200 else 0.1], REPLY_TIMEOUT_S)
+        timing.observe_responses([0.02 if index < 200 else 0.1])
         if schedule.admit_frame(index / 15, START_S + index / 15):
             ready_at_s = START_S + index / 15 + (WORK_S if index % 30 else 0.09)
             waits_s.append(timing.observe_frame(schedule.assignment, ready_at_s).wait_s)
@@ -219,6 +219,7 @@ def test_slow_link_to_the_edge_is_not_reported_as_a_late_camera():
 def test_uneven_timestamps_get_their_slots(times_s):
     run = LiveRun(times_s, response_time_s=0.06, work_s=0.002)
     assert len(run.passed_indexes) > 0.96 * len(times_s)
+    assert run.compute_request_fraction() < 0.1
     assert run.compute_released_fraction(300) > 0.98
 
 

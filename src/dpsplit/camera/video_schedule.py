@@ -31,8 +31,7 @@ _MAX_SLOT_ERROR_S = 0.25
 _MAX_STARTED_SLOT_AGE_S = 2.0  # an older slot may precede the link's anchor
 _MAX_EXACT_JITTER_S = 0.001  # below which the frames' phase follows each timestamp
 _MIN_EXACT_FRACTION = 0.75  # of the intervals
-_JITTER_PHASE_GAIN = 1 / 16
-_JITTER_WINDOW_COUNT = 24  # intervals
+_JITTER_WINDOW_COUNT = 24  # intervals; a multiple of the usual patterns' lengths
 _JITTER_UPDATE_COUNT = 8
 _JITTER_TOLERANCE_FACTOR = 2.5  # times the timestamps' deviation
 _ARRIVAL_WINDOW_S = 1.0
@@ -88,7 +87,8 @@ class _JitterMeter:
     def __init__(self) -> None:
         self._intervals_s = collections.deque[float](maxlen=_JITTER_WINDOW_COUNT)
         self._interval_count = 0
-        self.is_exact = True  # apart from single steps
+        self._errors_s = collections.deque[float](maxlen=_JITTER_WINDOW_COUNT)
+        self._is_exact = True  # apart from single steps
         self.deviation_s = 0.0  # of a time from a constant rate
 
     def observe_interval(self, interval_s: float, nominal_interval_s: float) -> None:
@@ -98,9 +98,17 @@ class _JitterMeter:
             return
         intervals_s = remove_gaps(np.array(self._intervals_s), nominal_interval_s)
         if len(intervals_s):
-            errors_s = np.abs(intervals_s - np.median(intervals_s))
-            self.is_exact = bool(np.mean(errors_s < _MAX_EXACT_JITTER_S) > _MIN_EXACT_FRACTION)
             self.deviation_s = float((intervals_s - intervals_s.mean()).cumsum().std())
+            errors_s = np.abs(intervals_s - np.median(intervals_s))
+            self._is_exact = bool(np.mean(errors_s < _MAX_EXACT_JITTER_S) > _MIN_EXACT_FRACTION)
+
+    def filter_error_s(self, error_s: float) -> float:
+        """Take the time from a frame to its slot, and return by how much the frames' phase should move."""
+        if self._is_exact:
+            self._errors_s.clear()
+            return error_s
+        self._errors_s.append(error_s)
+        return sum(self._errors_s) / _JITTER_WINDOW_COUNT**2
 
 
 class _ArrivalEnvelope:
@@ -393,8 +401,7 @@ class LiveSchedule:
         if slot is None and min_gap_s < plan.period_s - _TIMESTAMP_TOLERANCE_S / 4:
             return None
         if slot and rate.is_confirmed and slot.interval_s == rate.interval_s:
-            gain = 1 if self._jitter.is_exact else _JITTER_PHASE_GAIN
-            self._phase_s += gain * (slot.time_s - plan_time_s)
+            self._phase_s += self._jitter.filter_error_s(slot.time_s - plan_time_s)
         self._frame_index = max(self._frame_index + 1, math.floor(time_s * self.fps + _PERIOD_PHASE))
         self.source_time_s = time_s
         self.due_at_s = due_at_s

@@ -245,6 +245,7 @@ class CameraDevice:
             self._send_message(processed.build_message(timing))
         if assignment is not None:
             self._send_slots(assignment)
+            self._results.min_timeout_s = self._timing.reply_time_s
             self._results.unstarted_reason = Reason.TIMEOUT if self._timing.is_late else Reason.DEVICE_OVERLOADED
             if self._timing.is_camera_late:
                 self._problems.log_problem(self._options.log_prefix + _describe_late_frames(assignment))
@@ -287,7 +288,7 @@ class CameraDevice:
 
     def _handle_slot(self, slot: link_messages.SlotStarted) -> None:
         self.started_slot = StartedSlot(slot.time_s, slot.captured_at_s)
-        self._timing.observe_responses(slot.response_times_s, self._results.timeout_s)
+        self._timing.observe_responses(slot.response_times_s)
         self._results.handle_slot(slot)
         if self._camera.plan is not None:
             self._frame_permits.release()

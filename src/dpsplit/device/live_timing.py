@@ -17,7 +17,8 @@ _ANCHOR_STEP_S = 0.02
 _WINDOW_COUNT = 300  # frames
 _COLD_FRAME_COUNT = 6  # a run's first frames wait for tables and caches, and are soon forgotten
 _UNCOVERED_COUNT = 1  # of the window's frames that a timely wait could cover, this many may miss their slots
-_MARGIN_S = 0.002
+_MARGIN_S = 0.001
+_REPLY_MARGIN_S = 0.004  # covers the link's steps of the wait
 _RESPONSE_WINDOW_COUNT = 60
 _RESPONSE_FRACTION = 0.95  # of the recent replies, which the wait leaves time for
 # Behind a short round trip, the wait grows by half of the time that exceeds the first value, up to the second.
@@ -51,7 +52,7 @@ class LiveTiming:
         self._planned_number = -1
         self._connection_number: int | None = None  # of the latest anchor
         self._response_times_s: collections.deque[float] = collections.deque([0], _RESPONSE_WINDOW_COUNT)
-        self._timeout_s = self._max_wait_s = REPLY_TIMEOUT_S
+        self._max_wait_s = REPLY_TIMEOUT_S
         self._wait_s = 0.0
         self.is_late = False  # the wait is too long for the deadline
         self._slow_count = 0
@@ -60,6 +61,12 @@ class LiveTiming:
     def is_camera_late(self) -> bool:
         """Whether the wait has been too long for a while, and takes more of the deadline than the replies do."""
         return self._slow_count >= _MIN_SLOW_COUNT
+
+    @property
+    def reply_time_s(self) -> float:
+        """From a capture until nearly all replies have come, or 0 if they cannot be on time."""
+        spare_s = max(self._max_wait_s - self._wait_s - _REPLY_MARGIN_S, 0)
+        return 0 if self.is_late else REPLY_TIMEOUT_S - spare_s
 
     def build_plan(self, assignment: SlotAssignment) -> PlanSlots | None:
         """Return the planned slots that the link lacks, if there are any."""
@@ -73,10 +80,9 @@ class LiveTiming:
         anchor_s = round_anchor_s(slots[0].time_s + assignment.offset_s)
         return PlanSlots(slots, anchor_s - slots[0].time_s)
 
-    def observe_responses(self, response_times_s: Iterable[float], timeout_s: float) -> None:
-        """Take times from a slot to its reply, and the time from a capture to its local result."""
+    def observe_responses(self, response_times_s: Iterable[float]) -> None:
+        """Take times from a slot to its reply."""
         self._response_times_s.extend(response_times_s)
-        self._timeout_s = timeout_s
 
     def observe_frame(self, assignment: SlotAssignment, ready_at_s: float) -> SlotTiming | None:
         """Take the time at which a frame's cells are ready, and return the timing that the link should have."""
@@ -97,7 +103,7 @@ class LiveTiming:
         if self._frame_count % _UPDATE_INTERVAL_COUNT != 1 and delay_s + _MARGIN_S <= self._wait_s:
             return
         response_times_s = sorted(self._response_times_s)
-        max_wait_s = self._timeout_s - response_times_s[int(_RESPONSE_FRACTION * len(response_times_s))]
+        max_wait_s = REPLY_TIMEOUT_S - response_times_s[int(_RESPONSE_FRACTION * len(response_times_s))]
         self._max_wait_s = max_wait_s
         delays_s = list(self._delays_s)
         recent_delays_s = delays_s[-_RECENT_COUNT:]

@@ -77,6 +77,8 @@ class ResultQueue:
         self._link_reason: Reason | None = Reason.STARTING  # why the latest slots have no release
         self._is_link_closed = False
         self._advance_s = _MAX_ADVANCE_S / 4
+        # When the replies are expected. A timer just before them would lose them all, and be hardly any safer.
+        self.min_timeout_s = 0.0
         self.expired_at_s = 0.0  # when the timer last expired
 
     @property
@@ -86,7 +88,7 @@ class ResultQueue:
     @property
     def timeout_s(self) -> float:
         """From a capture to its local result, unless a reply comes first."""
-        return DEADLINE_MS / 1000 - _OUTPUT_TIME_S - self._hold_time_s - self._advance_s
+        return max(DEADLINE_MS / 1000 - _OUTPUT_TIME_S - self._hold_time_s - self._advance_s, self.min_timeout_s)
 
     def add_frame(self, processed: ProcessedFrame, *, has_slot: bool = True) -> None:
         pending = _PendingFrame(processed, processed.frame.captured_at_s if self._has_capture_times else math.inf)
