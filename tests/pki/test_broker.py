@@ -137,7 +137,7 @@ async def test_will_of_a_revoked_edge_reaches_no_monitor(fleet, settings, caplog
     ):
         with connect_broker(settings, fleet.deployment.build_runtime(Role.EDGE, "edge-1").credentials) as client:
             client.will_set(DETECTIONS_TOPIC, will)
-            await wait_until(lambda: client.is_connected() or "its CONNECT packet has a will" in caplog.text)
+            await wait_until(lambda: client.is_connected() or "edge edge-1 is refused: its" in caplog.text)
             await fleet.run_command("revoke", "edge-1", "--role", "edge")
             await wait_until(lambda: "edge edge-1 is refused: its key is revoked" in caplog.text)
         for payload in "first", "second":  # Mosquitto has handled the closed socket before the second

@@ -23,7 +23,7 @@ from tests.support.edge_cluster import poll_until
 from tests.support.page import run_in_background
 from tests.support.store_cluster import manage_members, start_members
 
-MQTT_CONNECT_PACKET = b"\x10\x0c\x00\x04MQTT\x04\x02\x00\x3c\x00\x00"
+MQTT_CONNECT_PACKET = b"\x10\x14\x00\x04MQTT\x05\x02\x00\x3c\x00\x00\x07dpsplit"
 PEER_REQUEST = b"GET /version HTTP/1.1\r\nHost: member\r\n\r\n"
 SERVER_ROLES = Role.ACCOUNTANT, Role.AGGREGATION_HELPER, Role.COORDINATOR, Role.EDGE, Role.FEED
 

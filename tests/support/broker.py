@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from dpsplit.clients.mqtt import connect_broker
-from dpsplit.launcher.broker import find_mosquitto
+from dpsplit.launcher.mosquitto import find_mosquitto
 from dpsplit.protocol.identity import Role
 from tests.support.deployment import wait_until
 

@@ -28,6 +28,7 @@ from dpsplit.protocol.identity import compute_key_digest
 from dpsplit.transport.credentials import Credentials
 from dpsplit.transport.fleet_state import FleetState
 
+PUBLISHER_ID_PREFIX = "dpsplit"  # the broker admits no publisher with another client identifier
 _MAX_PACKET_BYTES = 2**24
 _MAX_PUBLISH_HEADER_BYTES = 8  # packet type, remaining length, topic length and property length
 _KEEPALIVE_S = 10
@@ -170,7 +171,8 @@ def connect_broker(
     health = health or RoleHealth()
     failed_at_s = 0.0
     # A broker must accept only identifiers of 1 to 23 letters and digits. Whoever guesses one can end its connection.
-    client = FeedClient(CallbackAPIVersion.VERSION2, client_id=secrets.token_hex(11), protocol=mqtt.MQTTv5)
+    client_id = PUBLISHER_ID_PREFIX + secrets.token_hex(8)
+    client = FeedClient(CallbackAPIVersion.VERSION2, client_id=client_id, protocol=mqtt.MQTTv5)
     client.tls_set_context(_build_context(settings, credentials))
     is_failure_logged = False
 

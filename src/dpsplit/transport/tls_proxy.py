@@ -1,11 +1,9 @@
-"""Forwards mutual TLS connections to a program that knows no revocation, and listens only on Unix sockets."""
+"""Forwards mutual TLS connections, unchanged, to a local program that knows no revocation."""
 
 import asyncio
 import contextlib
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable
-from pathlib import Path
-from typing import NamedTuple
 
 from cryptography import x509
 
@@ -14,32 +12,24 @@ from dpsplit.transport.listener import open_listeners
 
 _CHUNK_BYTES = 2**18
 
-_Copier = Callable[[asyncio.StreamReader, asyncio.StreamWriter], Awaitable[None]]
-
-
-class Forwarding(NamedTuple):
-    """`header` replaces the bytes that were read from the client. A copier replaces the plain copy of its stream."""
-
-    header: bytes = b""
-    copy_requests: _Copier | None = None
-    copy_responses: _Copier | None = None
+Streams = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
 
 class TlsProxy:
     def __init__(
         self,
         *,
-        choose_socket: Callable[[Identity], Awaitable[Path | None]],
+        connect_program: Callable[[Identity, asyncio.StreamReader], Awaitable[Streams | None]],
         is_revoked: Callable[[Identity], bool],
-        read_header: Callable[[Identity, asyncio.StreamReader], Awaitable[Forwarding | None]] | None = None,
+        max_unsent_bytes: int | None = None,
     ) -> None:
-        """`choose_socket` returns the path of a client's Unix socket, or None to refuse that client.
+        """`connect_program` returns a client's connection to the program, or None to refuse that client.
 
-        `read_header` reads from the client, and returns how to forward its connection, or None to refuse it.
+        With `max_unsent_bytes`, the program never waits for a client, and one that falls that far behind is dropped.
         """
-        self._read_header = read_header
-        self._choose_socket = choose_socket
+        self._connect_program = connect_program
         self._is_revoked = is_revoked
+        self._max_unsent_bytes = max_unsent_bytes
         self._clients: dict[asyncio.StreamWriter, Identity] = {}
 
     @contextlib.asynccontextmanager
@@ -62,29 +52,28 @@ class TlsProxy:
         # The program may be starting. Python 3.11 logs a traceback for a handler that ends as cancelled.
         with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
             certificate = writer.get_extra_info("ssl_object").getpeercert(binary_form=True)
-            client = self._clients[writer] = read_identity(x509.load_der_x509_certificate(certificate))
+            client = read_identity(x509.load_der_x509_certificate(certificate))
+            self._clients[writer] = client
             try:
-                if path := await self._choose_socket(client):
-                    forwarding = await self._read_header(client, reader) if self._read_header else Forwarding()
-                    if forwarding is None:
-                        return
-                    inner_reader, inner_writer = await asyncio.open_unix_connection(path)
-                    inner_writer.write(forwarding.header)
+                if streams := await self._connect_program(client, reader):
+                    program_reader, program_writer = streams
                     await asyncio.gather(
-                        _forward_stream(reader, inner_writer, forwarding.copy_requests or _copy_bytes),
-                        _forward_stream(inner_reader, writer, forwarding.copy_responses or _copy_bytes),
+                        _copy_stream(reader, program_writer, None),
+                        _copy_stream(program_reader, writer, self._max_unsent_bytes),
                     )
             finally:
                 del self._clients[writer]
 
 
-async def _forward_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, copy_stream: _Copier) -> None:
+async def _copy_stream(
+    reader: asyncio.StreamReader, writer: asyncio.StreamWriter, max_unsent_bytes: int | None
+) -> None:
     # uvloop raises RuntimeError for a write to a closed transport.
     with contextlib.closing(writer), contextlib.suppress(OSError, RuntimeError):
-        await copy_stream(reader, writer)
-
-
-async def _copy_bytes(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-    while content := await reader.read(_CHUNK_BYTES):
-        writer.write(content)
-        await writer.drain()
+        while (content := await reader.read(_CHUNK_BYTES)) and not writer.is_closing():
+            writer.write(content)
+            if max_unsent_bytes is None:
+                await writer.drain()
+            elif writer.transport.get_write_buffer_size() > max_unsent_bytes:
+                writer.transport.abort()
+                return

@@ -16,7 +16,7 @@ from dpsplit.common.child_process import ParentConnection
 from dpsplit.common.event_loop import handle_loop_exception
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.transport.credentials import Credentials
-from dpsplit.transport.tls_proxy import TlsProxy
+from dpsplit.transport.tls_proxy import Streams, TlsProxy
 
 
 class ProxySettings(NamedTuple):
@@ -36,21 +36,21 @@ def run_peer_proxy(parent: ParentConnection, settings: ProxySettings, revoked_ke
     def is_revoked(caller: Identity) -> bool:
         return caller.is_listed(revoked_keys)
 
-    async def choose_socket(caller: Identity) -> Path | None:
+    async def connect_etcd(caller: Identity, _: asyncio.StreamReader) -> Streams | None:
         if caller.role is not Role.STORE:
             return None
         reported = reported_callers.get(caller.name)
         if reported is None or (caller != reported and not is_revoked(caller)):
             parent.send_message(caller)
             reported_callers[caller.name] = caller
-        return None if is_revoked(caller) else Path(settings.socket_path.name)
+        return None if is_revoked(caller) else await asyncio.open_unix_connection(settings.socket_path.name)
 
     async def serve_peers() -> None:
         nonlocal revoked_keys
         loop, has_message = asyncio.get_running_loop(), asyncio.Event()
         loop.set_exception_handler(handle_loop_exception)
         loop.add_reader(parent.socket.fileno(), has_message.set)
-        proxy = TlsProxy(choose_socket=choose_socket, is_revoked=is_revoked)
+        proxy = TlsProxy(connect_program=connect_etcd, is_revoked=is_revoked)
         async with proxy.serve_port(settings.host, settings.port, context):
             parent.send_message(None)
             while not parent.is_closed:
