@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated, BinaryIO
 import typer
 
 from dpsplit.cli.adapter import CommandGroup
+from dpsplit.cli.labels import LabelOption
 from dpsplit.cli.operator import (
     ConfigurationGroup,
     DevicesArgument,
@@ -34,6 +35,15 @@ def print_counts(
     device_ids: Annotated[
         list[str] | None, typer.Option("--device", help="Only this camera. Repeat it for several.")
     ] = None,
+    conditions: LabelOption = None,
+    group_keys: Annotated[
+        list[str] | None,
+        typer.Option("--group-by", metavar="KEY", help="Sum the cameras with each value of this label. Repeatable."),
+    ] = None,
+    is_summed: Annotated[bool, typer.Option("--sum", help="Sum all selected cameras.")] = False,
+    is_total: Annotated[
+        bool, typer.Option("--total", help="As --sum, and also over all lines and directions, and over all zones.")
+    ] = False,
     shape_name: Annotated[
         str | None, typer.Option("--line", "--zone", help="Only the line or zone of this name.")
     ] = None,
@@ -43,45 +53,57 @@ def print_counts(
     csv_path: Annotated[Path | None, typer.Option("--csv", dir_okay=False, help="Write the rows to this file.")] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Print stored line crossings and zone occupancy. Time without a feed is missing, never zero."""
+    """Print stored counts, by camera or summed. Time without a feed is missing, never zero."""
     import asyncio
     import contextlib
 
     import msgspec
 
+    from dpsplit.clients.label_client import LabelReader
     from dpsplit.common.files import open_file_atomically
-    from dpsplit.monitoring import counts
-    from dpsplit.protocol.control_room_messages import CountsRequest
+    from dpsplit.monitoring.count_reports import CountQuery, CountReport
+    from dpsplit.monitoring.counts import build_boundaries
 
     now_s = runtime.get_wall_time_s()
-    boundaries = counts.build_boundaries(since=since, until=until, interval=interval, now_s=now_s)
-    request = CountsRequest(boundaries, shape_name=shape_name)
+    query = CountQuery(
+        boundaries=build_boundaries(since=since, until=until, interval=interval, now_s=now_s),
+        device_ids=device_ids or [],
+        labels=conditions or [],
+        group_by=group_keys or [],
+        is_summed=is_summed,
+        is_total=is_total,
+        shape_name=shape_name,
+    )
+    report = CountReport(runtime, LabelReader(runtime), query, now_s)
 
     async def write_rows(csv_file: BinaryIO | None) -> int:
         """Write each page as it arrives, because a fleet's rows do not fit in memory."""
         row_count = 0
-        async for page in counts.fetch_counts(runtime, request, device_ids=device_ids):
+        async for page in report.fetch_pages():
             if csv_file:
-                csv_file.write(await asyncio.to_thread(counts.format_csv_rows, page, boundaries, now_s))
-            if page.series and as_json:
-                content = msgspec.json.encode(list(counts.generate_rows(page, boundaries, now_s)))
+                csv_file.write(await asyncio.to_thread(page.format_csv))
+            if as_json:
+                content = msgspec.json.encode(page.list_rows())
                 typer.echo((b"," if row_count else b'{"rows":[') + content[1:-1], nl=False)
-            elif page.series and not csv_file:
-                rows = map(msgspec.structs.astuple, counts.generate_rows(page, boundaries, now_s))
-                cells = ([None if value == "" else value for value in row] for row in rows)
-                print_table(counts.CountRow.__struct_fields__, cells)
-            row_count += len(page.series) * (len(boundaries) - 1)
+            elif not csv_file:
+                rows = msgspec.to_builtins(page.list_rows())
+                print_table(
+                    report.columns, ([None if value == "" else value for value in row.values()] for row in rows)
+                )
+            row_count += page.row_count
         return row_count
 
     with open_file_atomically(csv_path) if csv_path else contextlib.nullcontext() as csv_file:
         if csv_file:
-            csv_file.write(counts.CSV_HEADER)
+            csv_file.write(report.format_csv_header())
         row_count = run_calls(runtime, write_rows(csv_file))
     if as_json:
         print("]}" if row_count else '{"rows":[]}')
     elif csv_path:
         print(f"wrote {row_count:,} rows to {csv_path}")
-    if not row_count:
+    if not row_count and conditions:
+        print_note("no camera with all of these labels has counted anything")
+    elif not row_count:
         print_note("nothing has been counted: draw lines on the page, or run `dpsplit lines import`")
 
 

@@ -147,7 +147,7 @@ async def _query_partition(
         responses = {service: response}
         if response.may_be_outdated:
             merged_request = structs.replace(request, is_merged=True)
-            responses |= await _call_other_services(runtime, service, QUERY_COUNTS, merged_request)
+            responses |= await call_other_services(runtime, service, QUERY_COUNTS, merged_request)
         return list(responses), merge_responses(list(responses.values()))
 
     async def query_all_services() -> tuple[Sequence[Endpoint], CountsResponse]:
@@ -201,7 +201,7 @@ async def _list_replica_cameras(
     service, response = await call_any_service(runtime, LIST_CAMERAS, request, partition=partition, timeout_s=timeout_s)
     responses = {service: response}
     if response.may_be_outdated:
-        responses |= await _call_other_services(runtime, service, LIST_CAMERAS, request)
+        responses |= await call_other_services(runtime, service, LIST_CAMERAS, request)
     return min(responses.values(), key=lambda item: item.state_counts["silent"])
 
 
@@ -223,7 +223,7 @@ def _list_replicas(runtime: Runtime, partition: Partition) -> list[Endpoint]:
     return [service for service in list_feed_services(runtime) if get_partition(service) == partition]
 
 
-async def _call_other_services(
+async def call_other_services(
     runtime: Runtime, service: Endpoint, method: Method[RequestT, ResponseT], request: RequestT
 ) -> dict[Endpoint, ResponseT]:
     """Return the answers that arrive soon. A service that is down delays only some of a client's calls."""

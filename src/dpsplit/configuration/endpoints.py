@@ -102,6 +102,9 @@ class FeedServiceEndpoint(Endpoint):
     role: ClassVar[Role] = Role.FEED
     partition: Annotated[str, AfterValidator(lambda text: str(parse_partition(text)))] = str(ALL_CAMERAS)
     retention_days: int = Field(default=90, ge=1, le=3660)
+    hourly_retention_days: int = Field(
+        default=730, ge=1, le=36_600
+    )  # of hourly sums; at least `retention_days` applies
     page_port: Port = DEFAULT_PAGE_PORT  # on which `dpsplit up` serves the page, to loopback only
 
 

@@ -1,10 +1,11 @@
 """Sums stored counts over intervals. Lines, zones and classes of equal names form one series across layouts."""
 
+import collections
 import functools
 import itertools
 import json
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -13,19 +14,23 @@ from numpy.typing import NDArray
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.names import normalize_name
 from dpsplit.feed.count_copies import read_class_sets
-from dpsplit.feed.count_records import Records
+from dpsplit.feed.count_records import Records, join_records
 from dpsplit.feed.count_tables import RecordReader
+from dpsplit.feed.hourly.files import HourlyDirectory, get_shard
+from dpsplit.feed.hourly.plans import QueryPlan, plan_query
+from dpsplit.feed.hourly.scans import HourlyScan
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.camera_layout import DIRECTIONS
-from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.control_room_messages import CountsRequest, CountsResponse
 from dpsplit.protocol.count_messages import FLAGS, KIND_MASK, SECONDS_KIND, SERIES_COUNT, ZONE_KIND, ShapeNames
-from dpsplit.protocol.count_sums import Measures, SeriesKey, SeriesSums, build_series, create_measures
+from dpsplit.protocol.count_sums import Measures, SeriesKey, SeriesSums, SumAccumulator, build_series, create_measures
 
 MAX_CAMERA_VALUE_COUNT = 5_000_000
 _PAGE_VALUE_COUNT = 400_000
 _PAGE_CAMERA_HOUR_COUNT = 2000
 _TYPICAL_SERIES_COUNT = 16
+_STEPS_PER_S = 2**14  # multiples of a power of two add exactly, so a mean does not depend on the order of its sums
 
 # The encoded names of a layout's shapes, and the class names, under which some records were counted.
 _Source = tuple[bytes, tuple[str, ...]]
@@ -48,31 +53,120 @@ class _Minutes(NamedTuple):
     frame_durations_s: NDArray[np.float64]
 
 
-def query_counts(connection: sqlite3.Connection, request: CountsRequest) -> CountsResponse:
-    boundaries = np.array(request.boundaries)
+def query_counts(
+    connection: sqlite3.Connection, request: CountsRequest, directory: HourlyDirectory | None = None
+) -> CountsResponse:
+    """Return one page of cameras. Whole hours come from the files of any `directory`, and the rest from minutes."""
+    boundaries = check_boundaries(request.boundaries)
+    max_device_count = 1 + _PAGE_VALUE_COUNT // (_TYPICAL_SERIES_COUNT * len(boundaries))
+    if request.device_id:
+        device_ids = [request.device_id]
+    else:
+        device_ids = list_cameras(connection, request.first_device_id, max_device_count + 1, request.device_ids)
+    plans = plan_query(connection, directory, request.boundaries, map(get_shard, device_ids))
+    reader = MinuteReader(connection, plans)
+    max_device_count = min(max_device_count, 1 + _PAGE_CAMERA_HOUR_COUNT // reader.count_hours())
+    layouts = _read_layouts(connection, device_ids[:max_device_count])
+    page = _Page(reader.read_records(layouts), read_class_sets(connection), boundaries)
+    page_ids: list[str] = []
+    for device_id in device_ids[:max_device_count]:
+        if page.count_values() >= _PAGE_VALUE_COUNT:
+            break
+        page.add_camera(device_id, layouts.get(device_id, []), request.shape_name)
+        page_ids.append(device_id)
+    sums = page.build_sums()
+    if any(plan.files for plan in plans):
+        sums = _add_hourly_sums(sums, plans, page_ids, request)
+    return CountsResponse(list(build_series(sums)), next(iter(device_ids[len(page_ids) :]), None))
+
+
+def _add_hourly_sums(
+    sums: SeriesSums, plans: list[QueryPlan], device_ids: list[str], request: CountsRequest
+) -> SeriesSums:
+    interval_count = len(request.boundaries) - 1
+    max_value_count = MAX_CAMERA_VALUE_COUNT + _PAGE_VALUE_COUNT
+    accumulator = SumAccumulator(interval_count, max_value_count)
+    accumulator.add_sums(sums)
+    for plan in plans:
+        subjects = {device_id: device_id for device_id in device_ids if get_shard(device_id) in plan.shards}
+        if subjects:
+            scan = HourlyScan(plan, subjects, shape_name=request.shape_name)
+            accumulator.add_sums(scan.sum_periods(interval_count, max_value_count))
+    subjects_by_row = [subject for subject, _ in accumulator.row_indexes]
+    return accumulator.build_sums(sorted(range(len(subjects_by_row)), key=subjects_by_row.__getitem__))
+
+
+def check_boundaries(boundaries: Sequence[int]) -> NDArray[np.int64]:
     if (np.diff(boundaries) <= 0).any():
         raise InvalidInputError("the boundaries of the intervals must increase")
-    reader = RecordReader(connection, request.boundaries[0], request.boundaries[-1])
-    max_device_count = 1 + min(
-        _PAGE_CAMERA_HOUR_COUNT // reader.count_hours(), _PAGE_VALUE_COUNT // (_TYPICAL_SERIES_COUNT * len(boundaries))
-    )
-    device_ids = [request.device_id] if request.device_id else _list_devices(connection, request, max_device_count + 1)
-    layouts = _read_layouts(connection, device_ids[:max_device_count])
-    records = reader.read_records([layout_id for items in layouts.values() for layout_id, *_ in items])
-    records = records.compress((records["minute"] >= boundaries[0]) & (records["minute"] < boundaries[-1]))
-    page = _Page(records, read_class_sets(connection), boundaries)
-    for index, device_id in enumerate(device_ids):
-        if index == max_device_count or page.count_values() >= _PAGE_VALUE_COUNT:
-            return CountsResponse(list(build_series(page.build_sums())), device_id)
-        page.add_camera(device_id, layouts.get(device_id, []), request.shape_name)
-    return CountsResponse(list(build_series(page.build_sums())), None)
+    return np.array(boundaries)
 
 
-def _list_devices(connection: sqlite3.Connection, request: CountsRequest, count: int) -> list[str]:
-    selection = "SELECT DISTINCT device_id FROM layouts WHERE device_id >= ? AND names != ? ORDER BY device_id LIMIT ?"
-    query = f"SELECT json_group_array(device_id) FROM ({selection})"
-    parameters = [request.first_device_id, encode_message(ShapeNames((), ())), count]
-    return sorted(json.loads(connection.execute(query, parameters).fetchone()[0]))
+def list_cameras(
+    connection: sqlite3.Connection, first_device_id: str = "", count: int = -1, device_ids: list[str] | None = None
+) -> list[str]:
+    """Return, in order, up to `count` of the cameras that have had a layout. `device_ids` restricts them."""
+    condition = "" if device_ids is None else "AND device_id IN (SELECT value FROM json_each(:device_ids))"
+    selection = f"SELECT DISTINCT device_id FROM layouts WHERE device_id >= :first {condition} ORDER BY 1 LIMIT :count"
+    parameters = {"first": first_device_id, "count": count, "device_ids": json.dumps(device_ids)}
+    (text,) = connection.execute(f"SELECT json_group_array(device_id) FROM ({selection})", parameters).fetchone()
+    return sorted(json.loads(text))
+
+
+class MinuteReader:
+    """Reads the minutes that `plans` leave to the database."""
+
+    def __init__(self, connection: sqlite3.Connection, plans: Sequence[QueryPlan]) -> None:
+        self._connection = connection
+        self._ranges = [
+            (plan.shards, start, end, RecordReader(connection, start, end))
+            for plan in plans
+            for start, end in plan.minute_ranges
+        ]
+
+    def count_hours(self) -> int:
+        """Return about how many stored hours a camera's records span."""
+        counts = collections.Counter[int]()
+        for shards, _, _, reader in self._ranges:
+            counts[shards[0]] += reader.count_hours() - 1
+        return 1 + max(counts.values(), default=0)
+
+    def read_records(self, layouts: Mapping[str, list[tuple[int, bytes, int]]]) -> Records:
+        shard_layout_ids = collections.defaultdict[int, list[int]](list)
+        for device_id, items in layouts.items():
+            shard_layout_ids[get_shard(device_id)] += [layout_id for layout_id, *_ in items]
+        parts = []
+        for shards, start, end, reader in self._ranges:
+            if layout_ids := [layout_id for shard in shards for layout_id in shard_layout_ids[shard]]:
+                records = reader.read_records(layout_ids)
+                parts.append(records.compress((records["minute"] >= start) & (records["minute"] < end)))
+        return parts[0] if len(parts) == 1 else join_records(part.data for part in parts)
+
+    def sum_cameras(
+        self,
+        device_ids: Sequence[str],
+        boundaries: NDArray[np.int64],
+        *,
+        shape_name: str | None = None,
+        has_current_layouts: bool = True,
+    ) -> Iterator[tuple[SeriesSums, NDArray[np.intp]]]:
+        """Yield the sums of some cameras at a time, for the intervals that have records, with those intervals' indexes.
+
+        Without `has_current_layouts`, a series appears only if it has records.
+        """
+        class_sets = read_class_sets(self._connection)
+        batch_size = 1 + _PAGE_CAMERA_HOUR_COUNT // self.count_hours()
+        for start in range(0, len(device_ids), batch_size):
+            layouts = _read_layouts(self._connection, list(device_ids[start : start + batch_size]))
+            records = self.read_records(layouts)
+            has_records = np.zeros(len(boundaries) - 1, np.bool_)
+            has_records[boundaries[1:].searchsorted(records["minute"], "right") if len(records) else 0] = True
+            interval_indexes = np.flatnonzero(has_records)
+            page = _Page(records, class_sets, np.append(boundaries[interval_indexes], boundaries[-1]))
+            for device_id, items in layouts.items():
+                items = items if has_current_layouts else [(layout_id, names, 0) for layout_id, names, _ in items]
+                page.add_camera(device_id, items, shape_name)
+            yield page.build_sums(), interval_indexes
 
 
 def _read_layouts(connection: sqlite3.Connection, device_ids: list[str]) -> dict[str, list[tuple[int, bytes, int]]]:
@@ -203,7 +297,11 @@ class _Page:
         positions = minutes.keys.searchsorted(minute_keys)
         durations_s = minutes.frame_durations_s[positions] * (minutes.keys[positions] == minute_keys)
         object_seconds = np.zeros(len(self._rows) * interval_count)
-        np.add.at(object_seconds, indexes[selected], records["total"][selected] * durations_s)
+        np.add.at(
+            object_seconds,
+            indexes[selected],
+            np.round(records["total"][selected] * durations_s * _STEPS_PER_S) / _STEPS_PER_S,
+        )
         return sums.reshape(2, -1, interval_count)[:, :-1], object_seconds.reshape(-1, interval_count)
 
     def _sum_seconds(self) -> tuple[NDArray[np.int64], _Minutes]:

@@ -21,7 +21,7 @@ from dpsplit.common.errors import DpsplitError, InvalidInputError, PermissionDen
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently, run_with_shutdown, wait_with_timeout
 from dpsplit.configuration.endpoints import FeedServiceEndpoint
-from dpsplit.feed import camera_setups, count_copies, count_queries, count_tables, database, operators
+from dpsplit.feed import camera_setups, count_copies, count_queries, count_tables, database, group_queries, operators
 from dpsplit.feed.camera_copies import READ_CAMERAS, CameraCopies
 from dpsplit.feed.camera_setups import CameraSetup
 from dpsplit.feed.cameras import list_seen_alert_kinds
@@ -30,6 +30,7 @@ from dpsplit.feed.count_writer import StoredReport
 from dpsplit.feed.crossing_publisher import CrossingPublisher
 from dpsplit.feed.edge_offsets import EdgeOffsets
 from dpsplit.feed.events import CrossingsStored
+from dpsplit.feed.hourly.keeper import HourlyKeeper
 from dpsplit.feed.incidents import IncidentLog
 from dpsplit.feed.label_copy import LabelCopy
 from dpsplit.feed.live_frames import LiveFrames
@@ -41,7 +42,7 @@ from dpsplit.feed.setup_follower import SetupFollower
 from dpsplit.feed.state import FeedState, read_run_numbers
 from dpsplit.feed.state_thread import StateThread
 from dpsplit.protocol import control_room_messages as messages
-from dpsplit.protocol import count_messages, feed_messages
+from dpsplit.protocol import count_messages, feed_messages, sum_messages
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.count_messages import CoverageRequest, CoverageResponse, HourPage, NumberedReport
@@ -55,6 +56,7 @@ from dpsplit.protocol.feed_messages import (
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.labels import READ_LABELS
 from dpsplit.protocol.messages import Empty
+from dpsplit.protocol.sum_messages import SumsRequest, SumsResponse
 from dpsplit.store.client import connect_store
 from dpsplit.store.interface import Store
 from dpsplit.transport.rpc_server import Handlers, serve_methods
@@ -75,6 +77,7 @@ _THREAD_SWITCH_INTERVAL_S = 0.0005
 _GC_THRESHOLD_OBJECT_COUNT = 50_000
 
 ResultT = TypeVar("ResultT")
+CountsT = TypeVar("CountsT", messages.CountsResponse, SumsResponse)
 
 _logger = logging.getLogger(__name__)
 
@@ -111,6 +114,7 @@ class _FeedService:
         self._store_outage_s, self._setup_read_count = 0.0, 0
         self._labels = LabelCopy(store, runtime.data_directory)
         self._tokens = operators.OperatorTokens(runtime, store)
+        self._hourly = HourlyKeeper(runtime, thread.state)
         self._live_frames = LiveFrames()
         self._setups = SetupFollower(store, thread, runtime.name)
         self._moved_ids = self._table.list_moved_devices()
@@ -143,6 +147,10 @@ class _FeedService:
             READ_CAMERAS: self._camera_copies.read_cameras,
             count_messages.MERGE_HOUR: self._merge_hour,
             messages.QUERY_COUNTS: self._query_counts,
+            sum_messages.SUM_COUNTS: self._sum_counts,
+            sum_messages.LIST_HOURLY_FILES: self._hourly.list_files,
+            sum_messages.READ_HOURLY_FILE: self._hourly.read_file,
+            sum_messages.MERGE_HOURLY_FILE: self._hourly.merge_file,
             messages.LIST_CAMERAS: self._list_cameras,
             messages.CHANGE_CAMERAS: self._change_cameras,
             messages.GET_SETUP_REVISIONS: lambda _, device_ids: camera_setups.read_revisions(self._store, device_ids),
@@ -165,6 +173,7 @@ class _FeedService:
                 self._follow_accounts(),
                 self._setups.run_forever(),
                 self._labels.run_forever(),
+                self._hourly.run_forever(),
                 self._camera_copies.run_forever(),
                 self._watch_servers(),
             )
@@ -179,7 +188,7 @@ class _FeedService:
         self._thread.check_progress()
         if self._thread.write_error:
             raise UnavailableError(str(self._thread.write_error))
-        if problem := self._damage_problem or self._setups.problem or self._publisher.problem:
+        if problem := self._damage_problem or self._setups.problem or self._publisher.problem or self._hourly.problem:
             raise UnavailableError(problem)
         self._check_links()
         if self._store_outage_s > _MAX_LINK_OUTAGE_S and self._setups.read_count == self._setup_read_count:
@@ -297,15 +306,26 @@ class _FeedService:
 
     async def _query_counts(self, caller: Identity, request: messages.CountsRequest) -> messages.CountsResponse:
         await self._require_devices([request.device_id] if request.device_id else [])
-        is_immediate = request.first_device_id or request.is_merged
+        is_immediate = bool(request.first_device_id or request.is_merged)
+        return await self._read_counts(count_queries.query_counts, request, is_immediate=is_immediate)
+
+    async def _sum_counts(self, caller: Identity, request: SumsRequest) -> SumsResponse:
+        return await self._read_counts(group_queries.sum_groups, request, is_immediate=False)
+
+    async def _read_counts(
+        self, query: Callable[..., CountsT], request: messages.CountsRequest | SumsRequest, *, is_immediate: bool
+    ) -> CountsT:
         minutes = request.boundaries[0], request.boundaries[-1]
-        if await self._catch_up.wait_for_minutes(*minutes, is_immediate=bool(is_immediate)):
+        if await self._catch_up.wait_for_minutes(*minutes, is_immediate=is_immediate):
             may_be_outdated = True  # so that the client also asks a peer that this service does not reach
         else:
             await (self._catch_up.wait_for_start() if is_immediate else self._catch_up.wait_until_current())
             may_be_outdated = self._catch_up.may_lack_counts()
-        response = await self._read_database(count_queries.query_counts, request)
-        response.may_be_outdated = may_be_outdated
+        may_be_outdated |= self._hourly.may_lack_hours(minutes[0])
+        response = await self._read_database(
+            lambda reader: self._hourly.repeat_read(lambda: query(reader, request, self._hourly.directory))
+        )
+        response.may_be_outdated = may_be_outdated or self._hourly.may_lack_hours(minutes[0])
         return response
 
     async def _list_cameras(self, caller: Identity, request: messages.CamerasRequest) -> messages.CamerasResponse:

@@ -19,6 +19,7 @@ from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.pki.enrollment import check_name
 from dpsplit.protocol.control_room_messages import (
     MAX_INTERVAL_COUNT,
+    MAX_PAGE_SIZE,
     CountSeries,
     CountsRequest,
     CountsResponse,
@@ -28,6 +29,8 @@ from dpsplit.transport.runtime import Runtime
 _DAY_MINUTES = 1440
 _UNIT_MINUTES = {"m": 1, "min": 1, "h": 60, "d": 1440, "w": 10_080}
 _FORMULA_PREFIXES = ("=", "+", "-", "@")
+
+TimeZone = datetime.tzinfo | None  # None stands for the machine's
 
 
 class CountRow(Struct, gc=False):
@@ -52,7 +55,9 @@ class CountRow(Struct, gc=False):
 CSV_HEADER = f"{','.join(CountRow.__struct_fields__)}\r\n".encode("utf-8-sig")
 
 
-def build_boundaries(*, since: str | None, until: str | None, interval: str, now_s: float) -> list[int]:
+def build_boundaries(
+    *, since: str | None, until: str | None, interval: str, now_s: float, time_zone: TimeZone = None
+) -> list[int]:
     """Return the intervals' boundaries in minutes since the Unix epoch. Days start at local midnight.
 
     If `since` is an age of more than one interval, the first interval starts at a round local time.
@@ -63,16 +68,16 @@ def build_boundaries(*, since: str | None, until: str | None, interval: str, now
             f"interval must be whole minutes, hours or days, such as 15m, 1h or 1d, got {interval!r}"
         )
     next_minute = int(now_s // 60) + 1
-    end = math.ceil(_parse_time("until", until, next_minute)) if until else next_minute
+    end = math.ceil(_parse_time("until", until, next_minute, time_zone)) if until else next_minute
     is_daily = interval_minutes % _DAY_MINUTES == 0
     start = (
-        math.floor(_parse_time("since", since, next_minute))
+        math.floor(_parse_time("since", since, next_minute, time_zone))
         if since
-        else _find_midnight(_get_local_time(end - 1).date())
+        else _find_midnight(_get_local_time(end - 1, time_zone).date(), time_zone)
     )
     age_minutes = _parse_duration(since or "") or 0
     if age_minutes > interval_minutes and start > _DAY_MINUTES:
-        start = _find_interval_start(start, interval_minutes)
+        start = _find_interval_start(start, interval_minutes, time_zone)
     if not 0 <= start < end:
         raise InvalidInputError(f"since = {since!r} must be before until = {until or 'now'!r}")
     if (interval_count := math.ceil((end - start) / interval_minutes)) >= MAX_INTERVAL_COUNT - 1:
@@ -80,48 +85,52 @@ def build_boundaries(*, since: str | None, until: str | None, interval: str, now
             f"interval = {interval!r} gives {interval_count:,} intervals; the limit is {MAX_INTERVAL_COUNT - 2:,}"
         )
     if interval_minutes < _DAY_MINUTES and _DAY_MINUTES % interval_minutes == 0:
-        minutes = set(_generate_clock_boundaries(start, end, interval_minutes))
+        minutes = set(_generate_clock_boundaries(start, end, interval_minutes, time_zone))
         return [start, *sorted(minute for minute in minutes if start < minute < end), end]
     if not is_daily:
         return [*range(start, end, interval_minutes), end]
-    first_date, step_day_count = _get_local_time(start).date(), interval_minutes // _DAY_MINUTES
-    day_counts = range(step_day_count, (_get_local_time(end).date() - first_date).days + 2, step_day_count)
-    midnights = {_find_midnight(first_date + datetime.timedelta(days=count)) for count in day_counts}
+    first_date, step_day_count = _get_local_time(start, time_zone).date(), interval_minutes // _DAY_MINUTES
+    day_counts = range(step_day_count, (_get_local_time(end, time_zone).date() - first_date).days + 2, step_day_count)
+    midnights = {_find_midnight(first_date + datetime.timedelta(days=count), time_zone) for count in day_counts}
     return [start, *sorted(minute for minute in midnights if start < minute < end), end]
 
 
-def _find_interval_start(minute: int, interval_minutes: int) -> int:
+def _find_interval_start(minute: int, interval_minutes: int, time_zone: TimeZone) -> int:
     """Return the start of the interval that holds `minute`, if intervals are counted from local midnight."""
-    midnight = _find_midnight(_get_local_time(minute).date())
+    midnight = _find_midnight(_get_local_time(minute, time_zone).date(), time_zone)
     if interval_minutes % _DAY_MINUTES == 0:
         return midnight
     if _DAY_MINUTES % interval_minutes:
         return minute
-    return max(item for item in _generate_clock_boundaries(midnight, minute + 1, interval_minutes) if item <= minute)
+    return max(
+        item for item in _generate_clock_boundaries(midnight, minute + 1, interval_minutes, time_zone) if item <= minute
+    )
 
 
-def _generate_clock_boundaries(start: int, end: int, interval_minutes: int) -> Iterator[int]:
+def _generate_clock_boundaries(start: int, end: int, interval_minutes: int, time_zone: TimeZone) -> Iterator[int]:
     """Yield boundaries around `start` to `end` at the same local times each day, also if the UTC offset changes."""
-    first_time = _get_local_time(start).replace(tzinfo=None)
-    if start == _find_midnight(first_time.date()):
+    first_time = _get_local_time(start, time_zone).replace(tzinfo=None)
+    if start == _find_midnight(first_time.date(), time_zone):
         first_time = first_time.replace(hour=0, minute=0)
     for offset_minutes in range(-_DAY_MINUTES, end - start + _DAY_MINUTES, interval_minutes):
         local_time = first_time + datetime.timedelta(minutes=offset_minutes)
-        first, second = (int(local_time.replace(fold=fold).timestamp() // 60) for fold in (0, 1))
+        first, second = (int(local_time.replace(fold=fold, tzinfo=time_zone).timestamp() // 60) for fold in (0, 1))
         if abs(second - first) < interval_minutes:
             yield first
         elif first < second:  # A repeated local time has two boundaries, and a skipped one has none.
             yield from (first, second)
 
 
-def _get_local_time(minute: int) -> datetime.datetime:
-    return datetime.datetime.fromtimestamp(60 * minute, datetime.UTC).astimezone()
+def _get_local_time(minute: int, time_zone: TimeZone) -> datetime.datetime:
+    return datetime.datetime.fromtimestamp(60 * minute, datetime.UTC).astimezone(time_zone)
 
 
-def _find_midnight(date: datetime.date) -> int:
+def _find_midnight(date: datetime.date, time_zone: TimeZone) -> int:
     """Return the first minute whose local date is `date` or later. A zone may skip or repeat its midnight."""
-    candidates = (int(datetime.datetime.combine(date, datetime.time(fold=fold)).timestamp() // 60) for fold in (0, 1))
-    return min(minute for minute in candidates if _get_local_time(minute).date() >= date)
+    candidates = (
+        int(datetime.datetime.combine(date, datetime.time(fold=fold), time_zone).timestamp() // 60) for fold in (0, 1)
+    )
+    return min(minute for minute in candidates if _get_local_time(minute, time_zone).date() >= date)
 
 
 def _parse_duration(text: str) -> int | None:
@@ -129,15 +138,18 @@ def _parse_duration(text: str) -> int | None:
     return int(match[1]) * _UNIT_MINUTES[match[2]] if match else None
 
 
-def _parse_time(name: str, text: str, next_minute: int) -> float:
+def _parse_time(name: str, text: str, next_minute: int, time_zone: TimeZone) -> float:
     """Return minutes since the Unix epoch. A time without an offset is local."""
     try:
         if (age_minutes := _parse_duration(text)) is not None:
             minute = float(next_minute - age_minutes)
         elif re.fullmatch(r"[0-9]{9,11}(\.[0-9]*)?", text.strip()):
             minute = float(text) / 60
+        elif re.fullmatch(r"[0-9]{12,14}", text.strip()):  # milliseconds, as Grafana sends them
+            minute = int(text) / 60_000
         else:
-            minute = datetime.datetime.fromisoformat(text.strip().upper()).timestamp() / 60
+            time = datetime.datetime.fromisoformat(text.strip().upper())
+            minute = time.replace(tzinfo=time.tzinfo or time_zone).timestamp() / 60
     except (ValueError, OverflowError):
         minute = -1
     if not 0 < minute < 2**31 - 1:
@@ -147,18 +159,36 @@ def _parse_time(name: str, text: str, next_minute: int) -> float:
     return minute
 
 
+def list_utc_offsets(boundaries: Sequence[int], time_zone: TimeZone) -> tuple[int, ...]:
+    """Return the offset, in minutes, at the start of each interval."""
+    offsets = (_get_local_time(minute, time_zone).utcoffset() or datetime.timedelta() for minute in boundaries[:-1])
+    return tuple(int(offset.total_seconds() / 60) for offset in offsets)
+
+
 async def fetch_counts(
     runtime: Runtime, request: CountsRequest, *, device_ids: Sequence[str] | None = None
 ) -> AsyncIterator[CountsResponse]:
-    """Yield the pages of `request`, for each of any `device_ids`. A line or zone that no camera has is an error."""
+    """Yield the pages of `request`, for any `device_ids`. A line or zone that no camera has is an error."""
+    requests = [request]
+    if device_ids is not None:
+        names = sorted(set(map(check_name, device_ids)))
+        requests = [
+            structs.replace(request, device_ids=names[start : start + MAX_PAGE_SIZE])
+            for start in range(0, len(names), MAX_PAGE_SIZE)
+        ]
+        if len(names) == 1:  # only its partition is asked
+            requests = [structs.replace(request, device_id=names[0])]
     has_series = False
-    selections: Sequence[str | None] = sorted(set(map(check_name, device_ids))) if device_ids else [request.device_id]
-    for device_id in selections:
-        async for page in _fetch_pages(runtime, structs.replace(request, device_id=device_id)):
+    for part in requests:
+        async for page in _fetch_pages(runtime, part):
             has_series = has_series or bool(page.series)
             yield page
-    if request.shape_name is not None and not has_series:
-        raise InvalidInputError(f"no counts exist for a line or zone named {request.shape_name!r}")
+    check_shape_exists(request.shape_name, has_series=has_series)
+
+
+def check_shape_exists(shape_name: str | None, *, has_series: bool) -> None:
+    if shape_name is not None and not has_series:
+        raise InvalidInputError(f"no counts exist for a line or zone named {shape_name!r}")
 
 
 async def _fetch_pages(runtime: Runtime, request: CountsRequest) -> AsyncIterator[CountsResponse]:
@@ -187,9 +217,11 @@ async def _fetch_pages(runtime: Runtime, request: CountsRequest) -> AsyncIterato
             task.cancel()
 
 
-def generate_rows(response: CountsResponse, boundaries: list[int], now_s: float) -> Iterator[CountRow]:
+def generate_rows(
+    response: CountsResponse, boundaries: list[int], now_s: float, utc_offsets_minutes: tuple[int, ...] | None = None
+) -> Iterator[CountRow]:
     """Yield rows by camera, then by time."""
-    starts, durations_s = _describe_intervals(tuple(boundaries), int(now_s))
+    starts, durations_s = describe_intervals(tuple(boundaries), int(now_s), utc_offsets_minutes)
     for _, group in itertools.groupby(response.series, lambda series: series.device_id):
         camera_series = [(series, *_list_times(series)) for series in group]
         for index, (start, duration_s) in enumerate(zip(starts, durations_s, strict=True)):
@@ -216,7 +248,7 @@ def format_csv_rows(
     response: CountsResponse, boundaries: list[int], now_s: float, utc_offsets_minutes: tuple[int, ...] | None = None
 ) -> bytes:
     """Return the rows of `generate_rows`. Cells that repeat are formatted once, which is several times faster."""
-    starts, durations_s = _describe_intervals(tuple(boundaries), int(now_s), utc_offsets_minutes)
+    starts, durations_s = describe_intervals(tuple(boundaries), int(now_s), utc_offsets_minutes)
     lines: list[str] = []
     for device_id, group in itertools.groupby(response.series, lambda series: series.device_id):
         heads, columns, times = [f"{device_id},{start}," for start in starts], [], None
@@ -253,11 +285,11 @@ def _format_names(kind: str, name: str, class_name: str, direction: str | None) 
 
 
 @functools.lru_cache(maxsize=1)
-def _describe_intervals(
+def describe_intervals(
     boundaries: tuple[int, ...], now_s: int, utc_offsets_minutes: tuple[int, ...] | None = None
 ) -> tuple[list[str], list[int]]:
     """Return each interval's start, by default in local time, and its seconds. Future time is not missing."""
-    times = [_get_local_time(minute) for minute in boundaries[:-1]]
+    times = [_get_local_time(minute, None) for minute in boundaries[:-1]]
     for index, offset_minutes in enumerate(utc_offsets_minutes or ()):
         times[index] = times[index].astimezone(datetime.timezone(datetime.timedelta(minutes=offset_minutes)))
     starts = [time.isoformat() for time in times]

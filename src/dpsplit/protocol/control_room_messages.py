@@ -42,6 +42,7 @@ class CountsRequest(Struct, frozen=True):
     shape_name: str | None = None
     first_device_id: str = ""
     is_merged: bool = False  # the caller merges several services' answers, so this one need not be current
+    device_ids: Annotated[list[Name], Meta(max_length=MAX_PAGE_SIZE)] | None = None  # restricts "every device"
 
 
 class CountSeries(Struct):

@@ -1,14 +1,16 @@
 """Sums of counts in a form that can be added further, over time and over cameras, and their final values."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any, Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from dpsplit.common.errors import InvalidInputError
 from dpsplit.protocol.control_room_messages import CountSeries
 from dpsplit.protocol.count_messages import FLAGS
 
+MERGED_NAME = "*"  # of a total over all lines or zones
 _FLAG_TEXTS = np.array(
     [" ".join(flag for index, flag in enumerate(FLAGS) if bits >> index & 1) for bits in range(1 << len(FLAGS))], object
 )
@@ -41,12 +43,74 @@ class SeriesSums(NamedTuple):
     measures: Measures
 
 
+class GroupSums(NamedTuple):
+    """Sums whose subjects are groups. A row's time is that of its series together."""
+
+    sums: SeriesSums
+    camera_counts: NDArray[np.int64]  # by row
+    series_counts: NDArray[np.int64]  # by row; it exceeds the number of cameras only in totals over names
+
+
+UNION_OPERATORS: dict[str, np.ufunc] = dict.fromkeys(Measures._fields, np.add)
+UNION_OPERATORS |= {"peak": np.maximum, "flag_bits": np.bitwise_or}
+
+
+def get_measure_dtype(name: str) -> type[np.float64 | np.int64]:
+    return np.float64 if name == "object_seconds" else np.int64
+
+
 def create_measures(row_count: int, interval_count: int) -> Measures:
-    arrays: list[Any] = [
-        np.zeros((row_count, interval_count), np.float64 if name == "object_seconds" else np.int64)
-        for name in Measures._fields
-    ]
+    arrays: list[Any] = [np.zeros((row_count, interval_count), get_measure_dtype(name)) for name in Measures._fields]
     return Measures(*arrays)
+
+
+def merge_shape(key: SeriesKey) -> SeriesKey:
+    """Return the key of the total over all names and directions."""
+    return SeriesKey(key.kind, MERGED_NAME, key.class_name, None)
+
+
+class SumAccumulator:
+    """Adds sums of disjoint times or cameras. Rows with the same subject and key become one."""
+
+    def __init__(self, interval_count: int, max_value_count: int) -> None:
+        self.row_indexes: dict[tuple[str, SeriesKey], int] = {}
+        self._interval_count = interval_count
+        self._max_value_count = max_value_count
+        self._measures = create_measures(0, interval_count)
+
+    def add_sums(self, sums: SeriesSums, interval_indexes: NDArray[np.intp] | None = None) -> NDArray[np.intp]:
+        """Add each column of `sums` to the interval at its index. Return the index that each row has here."""
+        indexes = self.row_indexes
+        rows = np.array(
+            [indexes.setdefault(row, len(indexes)) for row in zip(sums.subjects, sums.keys, strict=True)], np.intp
+        )
+        check_value_count(len(indexes) * self._interval_count, self._max_value_count)
+        capacity = len(self._measures.total)
+        if len(indexes) > capacity:
+            larger_measures = create_measures(max(len(indexes), 2 * capacity), self._interval_count)
+            for larger_array, array in zip(larger_measures, self._measures, strict=True):
+                larger_array[:capacity] = array
+            self._measures = larger_measures
+        columns = np.arange(self._interval_count) if interval_indexes is None else interval_indexes
+        cells = (rows[:, None] * self._interval_count + columns).ravel()
+        for name, target, source in zip(Measures._fields, self._measures, sums.measures, strict=True):
+            UNION_OPERATORS[name].at(target.ravel(), cells, source.ravel())
+        return rows
+
+    def build_sums(self, order: Sequence[int] | None = None) -> SeriesSums:
+        """Return the rows with the indexes in `order`, by default all."""
+        rows = list(self.row_indexes)
+        order = range(len(rows)) if order is None else order
+        arrays: list[Any] = [array[np.array(order, np.intp)] for array in self._measures]
+        return SeriesSums([rows[index][0] for index in order], [rows[index][1] for index in order], Measures(*arrays))
+
+
+def check_value_count(value_count: float, max_value_count: int) -> None:
+    if value_count > max_value_count:
+        raise InvalidInputError(
+            f"the rows of a camera or a group, times the intervals, exceed {max_value_count:,} values; choose a "
+            "longer interval, one line, or a total over the lines"
+        )
 
 
 def build_series(sums: SeriesSums) -> Iterator[CountSeries]:

@@ -33,7 +33,7 @@ _KEY_SYNONYMS = {
     "long": "longitude",
 }
 _HEMISPHERE_SIGNS = {"latitude": {"N": 1, "S": -1}, "longitude": {"E": 1, "W": -1}}
-_COORDINATE_PATTERN = re.compile(r"([+-]?)([0-9]*[.,]?[0-9]+(?:E-[0-9]+)?) ?°? ?([NSEW]?)")
+_COORDINATE_PATTERN = re.compile(r"([+-]?)([0-9]*[.,]?[0-9]+(?:E[+-][0-9]{1,2})?) ?°? ?([NSEW]?)")
 _CONTROL_PATTERN = re.compile("[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
 _INVISIBLE_PATTERN = re.compile("[\u200b\u200e\u200f\u2060\ufeff]")
 

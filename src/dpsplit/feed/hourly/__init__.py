@@ -1,0 +1,1 @@
+"""Hourly sums in Parquet files, which are derived from the stored minutes and outlast them."""

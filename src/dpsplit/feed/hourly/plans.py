@@ -1,0 +1,65 @@
+"""Decides which time of a query the files of hourly sums supply, and which the stored minutes do."""
+
+import bisect
+import itertools
+import sqlite3
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from dpsplit.feed.hourly import files
+from dpsplit.feed.hourly.files import HourlyDirectory
+
+
+class QueryPlan(NamedTuple):
+    """A period is an hour, or one part of a divided hour. Periods and `minute_ranges` cover the query's time once."""
+
+    shards: list[int]
+    periods: dict[int, int]  # by first minute: the index of the interval that contains the period
+    files: dict[Path, bool]  # the verified files of the periods, and whether the query takes all rows of each
+    minute_ranges: list[tuple[int, int]]
+
+
+def plan_minutes(start_minute: int, end_minute: int) -> QueryPlan:
+    return QueryPlan(list(range(files.SHARD_COUNT)), {}, {}, [(start_minute, end_minute)])
+
+
+def plan_query(
+    connection: sqlite3.Connection, directory: HourlyDirectory | None, boundaries: Sequence[int], shards: Iterable[int]
+) -> list[QueryPlan]:
+    """Return one plan for each set of `shards` whose files have the same periods, which is normally one plan.
+
+    A period is taken from a file if it lies within one interval, and if `connection` has no later version of its hour.
+    """
+    if directory is None:
+        return [plan_minutes(boundaries[0], boundaries[-1])]
+    hours = range(boundaries[0] // 60, (boundaries[-1] + 59) // 60)
+    shard_periods: dict[int, dict[int, tuple[int, int]]] = {shard: {} for shard in shards}
+    shard_files: dict[int, dict[Path, bool]] = {shard: {} for shard in shard_periods}
+    found_files = directory.find_files(range(hours.start // 24, (hours.stop + 23) // 24), shard_periods)
+    stored_versions = files.read_stored_versions(connection, hours) if found_files else {}
+    for key, file in found_files.items():
+        periods = {}
+        is_whole = True
+        for hour, version in file.metadata.get_versions(directory.partition).items():
+            is_current = version.includes(stored_versions.get(hour))
+            for start, end in itertools.pairwise(version.list_boundaries(hour)):
+                index = bisect.bisect_right(boundaries, start)
+                if is_current and 0 < index < len(boundaries) and end <= boundaries[index]:
+                    periods[start] = end, index - 1
+                else:
+                    is_whole = False
+        if periods and directory.verify_file(file):
+            shard_periods[key.shard] |= periods
+            shard_files[key.shard][file.path] = is_whole
+    plans: dict[tuple[tuple[int, tuple[int, int]], ...], QueryPlan] = {}
+    for shard, periods in shard_periods.items():
+        items = tuple(sorted(periods.items()))
+        if items not in plans:
+            starts = [boundaries[0], *(end for _, (end, _) in items)]
+            ends = [*(start for start, _ in items), boundaries[-1]]
+            minute_ranges = [(start, end) for start, end in zip(starts, ends, strict=True) if start < end]
+            plans[items] = QueryPlan([], {start: index for start, (_, index) in items}, {}, minute_ranges)
+        plans[items].shards.append(shard)
+        plans[items].files.update(shard_files[shard])
+    return list(plans.values())

@@ -1,0 +1,125 @@
+"""`dpsplit counts` with labels, and the hourly sums of running feed services."""
+
+import csv
+import shutil
+import time
+
+import pytest
+
+from dpsplit.feed import database
+from dpsplit.feed.hourly import files
+from dpsplit.protocol.identity import Role
+from tests.support.control_room import ControlRoom, poll_until
+from tests.support.deployment import wait_until
+from tests.support.stored_counts import store_minutes
+
+DEVICE_IDS = ["a1", "a2", "b1", "plain"]
+LABELS = "device_id,district,line\na1,=north,7\na2,=north,8\nb1,south,7\n"
+START_MINUTE = (int(time.time()) // 86400 - 3) * 1440
+RANGE = ("--since", 60 * START_MINUTE, "--until", 60 * START_MINUTE + 7200, "--interval", "2h")
+
+
+def get_data_directory(room, name="feed"):
+    return room.configuration.get_data_directory(Role.FEED, name)
+
+
+def store_counts(room, name="feed"):
+    with database.open_writer(get_data_directory(room, name) / database.FILE_NAME) as connection:
+        return store_minutes(connection, DEVICE_IDS, range(START_MINUTE, START_MINUTE + 120))
+
+
+async def wait_for_files(room, name="feed"):
+    directory = get_data_directory(room, name) / files.DIRECTORY_NAME
+    await wait_until(lambda: len(list(directory.glob("*.parquet"))) == files.SHARD_COUNT, 120)
+    return directory
+
+
+async def query_rows(room, *arguments):
+    return (await room.run_command("counts", *RANGE, *arguments, "--json"))["rows"]
+
+
+def sum_counts(rows, *columns):
+    sums = {}
+    for row in rows:
+        key = tuple(row[column] for column in columns)
+        sums[key] = sums.get(key, 0) + (row["count"] or 0)
+    return sums
+
+
+async def test_counts_are_selected_and_summed_by_label(tmp_path):
+    crossings = store_counts(room := ControlRoom(tmp_path))
+    (tmp_path / "labels.csv").write_text(LABELS)
+    async with room.run_servers():
+        await room.enroll_devices(*DEVICE_IDS, "unused")
+        await room.run_command("labels", "import", "labels.csv")
+        await wait_for_files(room)
+        camera_rows = await query_rows(room, "--label", "district==north")
+        assert sum_counts(camera_rows, "device_id") == {("a1",): crossings["a1"], ("a2",): crossings["a2"]}
+
+        rows = await query_rows(room, "--group-by", "District", "--csv", "sums.csv")
+        assert sum_counts(rows, "district") == {
+            (None,): crossings["plain"],
+            ("=north",): crossings["a1"] + crossings["a2"],
+            ("south",): crossings["b1"],
+        }
+        gate = {"line": "gate", "class_name": "cyclist", "direction": "forward"}
+        north_row, unlabelled_row = (
+            next(row for row in rows if (gate | {"district": name}).items() <= row.items()) for name in ("=north", None)
+        )
+        for column in "observed_s", "missing_s", "flagged_s":
+            assert north_row[column] == sum(row[column] for row in camera_rows if gate.items() <= row.items()) > 0
+        assert unlabelled_row["camera_count"] == 2
+        assert unlabelled_row["observed_s"] + unlabelled_row["missing_s"] == 2 * 7200
+        table = list(csv.DictReader((tmp_path / "sums.csv").read_text("utf-8-sig").splitlines()))
+        assert [row["district"] for row in table] == [
+            {None: "", "=north": "'=north"}.get(row["district"], "south") for row in rows
+        ]
+
+        rows = await query_rows(room, "--label", "line=7", "--label", "line=", "--group-by", "line", "--total")
+        assert {(row["line"], row["direction"]) for row in rows if row["count"]} == {("*", None)}
+        assert sum_counts(rows, "label_line") == {
+            (None,): crossings["plain"],
+            ("7",): crossings["a1"] + crossings["b1"],
+        }
+        rows = await query_rows(room, "--device", "a1", "--device", "plain", "--sum")
+        assert sum_counts(rows) == {(): crossings["a1"] + crossings["plain"]}
+        assert "no camera has the label 'site'" in await room.run_command(
+            "counts", "--group-by", "site", expected_status=2
+        )
+
+
+@pytest.mark.slow
+async def test_sums_without_minutes_survive_damage_a_lost_disk_and_the_loss_of_every_disk(tmp_path):
+    room = ControlRoom(tmp_path, service_names=("feed", "second"))
+    expected_counts = {(name,): count for name, count in store_counts(room).items()}
+
+    async def check_counts():
+        return sum_counts(await query_rows(room, "--group-by", "device_id"), "device_id") == expected_counts
+
+    async def restart_services(change_directory, names=("feed", "second")):
+        for name in names:
+            await room.kill_server(name=name)
+        for name in names:
+            change_directory(get_data_directory(room, name))
+        for name in names:
+            await room.start_server(name=name)
+
+    def delete_minutes(directory):
+        for path in directory.glob(f"{database.FILE_NAME}*"):
+            path.unlink()
+
+    async with room.run_servers((Role.STORE, Role.ACCOUNTANT, Role.COORDINATOR, Role.FEED)):
+        await room.enroll_devices(*DEVICE_IDS)
+        directory = await wait_for_files(room)
+        await wait_for_files(room, "second")
+        await restart_services(delete_minutes)
+        await poll_until(check_counts)
+
+        (path,) = directory.glob(f"*.{files.get_shard('a1'):02d}.*.parquet")
+        path.write_bytes(path.read_bytes().replace(b"PAR1", b"PAR2", 1))
+        assert await check_counts()
+        await wait_until(lambda: not path.exists() or path.read_bytes().startswith(b"PAR1"), 120)
+        await wait_for_files(room)
+
+        await restart_services(shutil.rmtree, ["second"])
+        await wait_for_files(room, "second")
