@@ -36,7 +36,6 @@ _CLOSING_DELAY_S = 300  # after which an hour is derived
 _WRITER_FILE_COUNT = 64  # per child process
 _WRITER_TIMEOUT_S = 4 * 3600
 _PEER_INTERVAL_S = 600
-_PEER_RETRY_INTERVAL_S = 10
 _TRANSFER_TIMEOUT_S = 300
 _MAX_READ_ATTEMPT_COUNT = 4
 _MAX_FAILED_PASS_COUNT = 3  # after which the service is unhealthy
@@ -50,7 +49,7 @@ class HourlyKeeper:
         self._state = state
         self._unverified_files: Iterator[HourlyFile] = iter(())
         self._has_work = asyncio.Event()
-        self._copied_peer_names: set[str] = set()
+        self._copied_at_s: dict[str, float] = {}  # by peer, since the start or the last damage
         self._lost_keys: dict[Path, FileKey] = {}  # by damaged file: those that no pass has replaced
         self._has_incoming_files = False
         self.problem = ""
@@ -76,11 +75,10 @@ class HourlyKeeper:
 
     def may_lack_hours(self, start_minute: int) -> bool:
         """Return whether a peer may have hours from `start_minute` on that are neither in a file nor stored here."""
-        if start_minute >= 60 * self._get_min_stored_hour():
-            return False
-        peer_names = {peer.name for peer in self._list_peers()}
-        is_incomplete = self._has_incoming_files or not peer_names <= self._copied_peer_names
-        return is_incomplete or bool(self.directory.list_damaged_files())
+        if self._has_incoming_files or self.directory.list_damaged_files():
+            return True
+        has_asked_peers = all(peer.name in self._copied_at_s for peer in self._list_peers())
+        return start_minute < 60 * self._get_min_stored_hour() and not has_asked_peers
 
     def repeat_read(self, read: Callable[[], ResultT]) -> ResultT:
         """Return `read()`, which is repeated if the writer replaces one of its files meanwhile."""
@@ -186,6 +184,8 @@ class HourlyKeeper:
             if key.day < min_day:
                 file.path.unlink()
         damaged_files = self.directory.list_damaged_files()
+        if not damaged_files.keys() <= self._lost_keys.keys():
+            self._copied_at_s.clear()
         self._lost_keys = {
             path: key for path, key in damaged_files.items() if key.day >= min_day and key not in latest_files
         }
@@ -209,21 +209,13 @@ class HourlyKeeper:
         ]
 
     async def _follow_peers(self) -> NoReturn:
-        copied_at_s: dict[str, float] = {}  # by peer
-        known_damaged_paths: set[Path] = set()
         while True:
-            with contextlib.suppress(OSError):
-                damaged_paths = set(await asyncio.to_thread(self.directory.list_damaged_files))
-                if not damaged_paths <= known_damaged_paths:
-                    copied_at_s.clear()
-                known_damaged_paths = damaged_paths
             for peer in self._list_peers():
-                if time.monotonic() > copied_at_s.get(peer.name, -math.inf) + _PEER_INTERVAL_S:
+                if time.monotonic() > self._copied_at_s.get(peer.name, -math.inf) + _PEER_INTERVAL_S:
                     with contextlib.suppress(DpsplitError, OSError):
                         await self._copy_files(peer)
-                        copied_at_s[peer.name] = time.monotonic()
-                        self._copied_peer_names.add(peer.name)
-            await asyncio.sleep(_PEER_RETRY_INTERVAL_S)
+                        self._copied_at_s[peer.name] = time.monotonic()
+            await asyncio.sleep(_PASS_INTERVAL_S)
 
     async def _copy_files(self, peer: Endpoint) -> None:
         """Fetch each file that has an hour with more reports than any file here, newest first."""
