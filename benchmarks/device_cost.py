@@ -2,7 +2,7 @@
 
 `dpsplit serve device` reads H.264 at 15 frames/s from GStreamer's RTSP server, and offloads to real servers. Training
 is off. Both of its processes share one core, and the servers get the others. `--core-fraction` stops both whenever they
-have used that share of a period, as a CPU quota does.
+have used that share of a period, as a CPU quota does. `--round-trip-ms` puts a relay before the edge.
 """
 
 import argparse
@@ -26,6 +26,8 @@ from dpsplit.protocol.datagrams import DEADLINE_MS
 
 import av
 import psutil
+from benchmarks.camera_latency import list_server_ports
+from benchmarks.camera_rig.relays import RELAY_HOST, ServerRelay
 from tests.support.command import read_results, start_command, wait_for_text
 from tests.support.video import RtspServer, run_ffmpeg
 
@@ -52,6 +54,13 @@ def enforce_quota(processes: list[psutil.Process], core_fraction: float, period_
             time.sleep(remaining_s)
             for process in processes:
                 process.resume()
+
+
+def run_device(processes: list[psutil.Process], arguments: argparse.Namespace, duration_s: float) -> None:
+    if arguments.core_fraction:
+        enforce_quota(processes, arguments.core_fraction, arguments.quota_period_ms / 1000, duration_s)
+    else:
+        time.sleep(duration_s)
 
 
 def measure_stages_ms(path: Path, network_name: str) -> dict[str, float]:
@@ -94,17 +103,17 @@ def measure_stages_ms(path: Path, network_name: str) -> dict[str, float]:
 
 def measure_camera(directory: Path, url: str, arguments: argparse.Namespace) -> dict[str, object]:
     output_path = directory / "results.jsonl"
-    options = ("--config", directory, "--output", output_path, "--network", arguments.network)
+    options = ("--config", directory / "device.toml", "--output", output_path, "--network", arguments.network)
     with start_command("serve", "device", url, *options, log_path=directory / "device.log") as process:
         os.sched_setaffinity(process.pid, CORES[-1:])  # its threads and its link process inherit this
         wait_for_text(output_path, '"offloaded"', count=2 * FPS)
         processes = [psutil.Process(process.pid), *psutil.Process(process.pid).children()]
-        first_index, start_seconds = len(read_results(output_path)), read_cpu_seconds(processes)
-        if arguments.core_fraction:
-            enforce_quota(processes, arguments.core_fraction, arguments.quota_period_ms / 1000, arguments.duration_s)
-        else:
-            time.sleep(arguments.duration_s)
-        end_seconds, results = read_cpu_seconds(processes), read_results(output_path)[first_index:]
+        run_device(processes, arguments, arguments.settle_s)
+        start_seconds = read_cpu_seconds(processes)
+        first_index = output_path.read_bytes().count(b"\n")
+        run_device(processes, arguments, arguments.duration_s)
+        end_seconds = read_cpu_seconds(processes)
+        results = read_results(output_path)[first_index:]
         memory_mib = [round(member.memory_info().rss / 2**20) for member in processes]
     cpu_ms = [
         round(1000 * (end - start) / len(results), 2) for start, end in zip(start_seconds, end_seconds, strict=True)
@@ -114,19 +123,33 @@ def measure_camera(directory: Path, url: str, arguments: argparse.Namespace) -> 
         "resident_mib": dict(zip(("camera_process", "link_process"), memory_mib, strict=True)),
         "fps": round(len(results) / arguments.duration_s, 2),
         "result_counts": collections.Counter(result["reason"] or "offloaded" for result in results),
-        "has_extrapolated": "too slow to detect in every frame" in (directory / "device.log").read_text(),
+        "has_skipped_frames": "too slow to detect in every frame" in (directory / "device.log").read_text(),
         "late_count": sum(result["latency_ms"] > DEADLINE_MS for result in results),
     }
+
+
+async def start_relay(directory: Path, round_trip_s: float) -> None:
+    """Write `device.toml`, in which the edge's address is the relay's."""
+    relay = ServerRelay()
+    relay.round_trip_s = round_trip_s
+    for port in list_server_ports(os.getpid(), "udp"):
+        relay.relay_udp_port(port)
+    for port in list_server_ports(os.getpid(), "tcp"):
+        await relay.relay_tcp_port(port)
+    configuration = (directory / "dpsplit.toml").read_text()
+    (directory / "device.toml").write_text(configuration.replace("[[edges]]\n", f'[[edges]]\nhost = "{RELAY_HOST}"\n'))
 
 
 async def run_benchmark(path: Path, arguments: argparse.Namespace) -> dict[str, object]:
     source = ("-stream_loop", -1, "-i", arguments.video) if arguments.video else ("-f", "lavfi", "-i", "testsrc")
     encoding = ("-pix_fmt", "yuv420p", "-preset", "veryfast", "-bf", 0, "-g", 2 * FPS)
-    run_ffmpeg(*source, "-t", arguments.duration_s + 30, "-r", FPS, "-s", arguments.size, *encoding, path)
+    duration_s = arguments.settle_s + arguments.duration_s + 30
+    run_ffmpeg(*source, "-t", duration_s, "-r", FPS, "-s", arguments.size, *encoding, path)
     report = measure_stages_ms(path, "small" if arguments.network == "small" else "large")
     with RtspServer(path) as server:
         async with open_device_runtime(None, None) as (runtime, _):
             directory = runtime.configuration.credentials_directory.parent
+            await start_relay(directory, arguments.round_trip_ms / 1000)
             report |= await asyncio.to_thread(measure_camera, directory, server.url, arguments)
     return report | {"load_average": os.getloadavg()[0]}
 
@@ -137,6 +160,8 @@ def main() -> None:
     parser.add_argument("--video", type=Path, help="footage to stream; by default a test pattern")
     parser.add_argument("--size", default="640x360")
     parser.add_argument("--duration-s", type=float, default=60)
+    parser.add_argument("--settle-s", type=float, default=10, help="unmeasured time after the quota's start")
+    parser.add_argument("--round-trip-ms", type=float, default=0)
     parser.add_argument("--core-fraction", type=float)
     parser.add_argument("--quota-period-ms", type=float, default=100)
     parser.add_argument("--network", choices=("auto", "small", "large"), default="auto")
