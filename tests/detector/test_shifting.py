@@ -55,3 +55,24 @@ def test_extreme_boxes_and_timestamps_give_finite_boxes(timestamps_s):
     for rows in (candidates, candidates[:0]):
         shifter = CandidateShifter(rows, render_frame(BOX), 0)
         assert all(np.isfinite(shifter.shift_candidates(render_frame(BOX + 5), each)).all() for each in timestamps_s)
+
+
+def test_result_is_continuous_in_a_box():
+    offsets = np.linspace(0, 2, 101)
+    candidates = [CANDIDATES[:1] + np.float32([offset] * 4 + [0, 0]) for offset in offsets]
+    results = [shift_through(rows, [BOX + 3, BOX + 6, BOX + 9])[0, :4] - rows[0, :4] for rows in candidates]
+    assert abs(np.diff(results, axis=0)).max() < 0.1
+
+
+def test_upright_box_keeps_its_size_and_ignores_its_head():
+    box = np.array([100, 40, 140, 160], np.float32)
+
+    def shift_person(head_level):
+        frames = [render_frame(box), render_frame(box + np.array([6, -2, 10, 4]))]
+        frames[0][:, 40:70, 100:140] = head_level
+        return CandidateShifter(np.float32([[*box, 0.8, 0]]), frames[0], 0).shift_candidates(frames[1], 1 / 15)[0, :4]
+
+    shifted = shift_person(0)
+    np.testing.assert_array_equal(shift_person(255), shifted)
+    np.testing.assert_allclose(shifted - box, [8, 1, 8, 1], atol=1.5)
+    np.testing.assert_allclose(shifted[2:] - shifted[:2], [40, 120], atol=1e-3)

@@ -2,71 +2,100 @@
 
 Each candidate of the latest detection is a template, which is searched for in the new frame. The search returns a
 weighted mean of all displacements, and overlapping candidates share their results. No maximum, association or order is
-used, because it would turn another face into other boxes (see `emission`). No state outlasts a detection.
+used, because it would turn another face into other boxes (see `emission`). For the same reason, samples are
+interpolated, and a box that may hold a head is matched more softly. No state outlasts a detection.
 """
 
 import math
 
 import numpy as np
 from numba import types
-from numpy import float32, int32, uint8, uint16
+from numpy import float32, int32, uint8, uint16, uint32
 
-from dpsplit.detector.box_kernels import ROWS, measure_overlap, ramp_value
+from dpsplit.detector.box_kernels import ROWS, ramp_value
 from dpsplit.detector.compilation import Array, compile_inline, compile_kernel, describe_input
 from dpsplit.detector.frames import Boxes, Pixels
 
 # A template has this many samples in each direction.
 _TEMPLATE_SIZE = 8
-# It covers this fraction of its box's sides, which omits most of the background and a standing person's head.
+# It covers this fraction of its box's sides, which omits most of the background.
 _TEMPLATE_FRACTION = 0.7
+# Over this range of width / height, a box's uprightness falls from 1 to 0. An upright box may hold a head.
+_UPRIGHT_ASPECT_RANGE = (0.65, 0.95)
+# The template of an upright box omits this further fraction of the height, at its top.
+_HEAD_FRACTION = 0.16
 # The least distance between two samples, in box coordinates.
 _MIN_PITCH = 0.7
+# The fractional bits of a sample's position.
+_POSITION_BIT_COUNT = 8
 # The search extends this many samples to each side of the predicted position.
 _SEARCH_RADIUS = 4
 _WINDOW_SIZE = _TEMPLATE_SIZE + 2 * _SEARCH_RADIUS
-# The search also tries these changes of the log size.
-_LOG_SCALES = (-0.12, 0.0, 0.12)
+# The changes of the log size that the search tries. An upright box keeps its size, whose estimate depends on the head.
+_LOG_SCALES = (0.0, -0.12, 0.12)
 # A sample's absolute difference counts up to this, so that a partly hidden object still matches.
 _MAX_DIFFERENCE = 64
 # Sensor noise gives about this difference, so a perfect match has it too.
 _NOISE_DIFFERENCE = 2
+# An upright box adds this to each difference, which makes the weights of its displacements smoother in the pixels.
+_UPRIGHT_DIFFERENCE = 8
 # The log cost of a squared sample of distance from the prediction, and of a change of the size.
 _DISTANCE_PENALTY = 0.006
 _SCALE_PENALTY = 0.15
-# Each pair is the start and the end of a ramp of one candidate's share in another's displacement.
-_SCORE_RANGE = (0.15, 0.65)
-_OVERLAP_RANGE = (0.2, 1.0)
+# The start and the end of the ramp of a candidate's share in the displacements of those that it overlaps.
+_SCORE_RANGE = (0.15, 0.45)
 # After uneven timestamps, the predicted displacement is at most this multiple of the latest one.
 _MAX_PREDICTION_FACTOR = 3.0
 
 # A displacement's index is its offset into the flattened window, so all are compared in one vectorized loop.
 _OFFSET_COUNT = (2 * _SEARCH_RADIUS + 1) * _WINDOW_SIZE
 
+_PLANE = describe_input(types.uint8, 2)
+
 
 def _list_hypotheses() -> tuple[Array, Array]:
-    """Return rows of x, y and log scale, and the fixed-point factor of each one's cost. Rows wrap into invalid ones."""
+    """Return rows of x, y and log scale, and the factor of each one's cost. Rows wrap into invalid displacements."""
     scale_indexes, rows, columns = np.indices((len(_LOG_SCALES), 2 * _SEARCH_RADIUS + 1, _WINDOW_SIZE)).reshape(3, -1)
     hypotheses = np.array([columns - _SEARCH_RADIUS, rows - _SEARCH_RADIUS, np.take(_LOG_SCALES, scale_indexes)])
     penalties = _DISTANCE_PENALTY * (hypotheses[:2] ** 2).sum(0) + _SCALE_PENALTY * (hypotheses[2] != 0)
-    factors = np.where(columns <= 2 * _SEARCH_RADIUS, 2**10 * np.exp(penalties), 2**18)
-    return hypotheses.astype(float32), np.rint(factors).astype(int32)
+    return hypotheses.astype(float32), np.where(columns <= 2 * _SEARCH_RADIUS, np.exp(penalties), 200).astype(float32)
 
 
 _HYPOTHESES, _COST_FACTORS = _list_hypotheses()
 
 
 @compile_inline
+def _measure_uprightness(box: Array) -> float:
+    return 1 - ramp_value((box[2] - box[0]) / max(box[3] - box[1], 1), _UPRIGHT_ASPECT_RANGE)
+
+
+@compile_inline
+def _locate_sample(center: float, pitch: float, index: float, plane_size: int) -> tuple[int32, int32]:
+    """Return the first of the two nearest pixels, and the weight of the second. A sample outside repeats the border."""
+    position = int32(min(max((center + index * pitch - 0.5) * 2**_POSITION_BIT_COUNT, 0), 2**30))
+    position = min(position, int32((plane_size - 1 << _POSITION_BIT_COUNT) - 1))
+    return int32(position >> _POSITION_BIT_COUNT), int32(position & 2**_POSITION_BIT_COUNT - 1)
+
+
+@compile_inline
 def _sample_square(
     plane: Array, center: tuple[float, float], pitch: tuple[float, float], size: int, columns: Array, samples: Array
 ) -> None:
-    """Write `size` x `size` samples. One outside of `plane` repeats the border."""
+    """Write `size` x `size` bilinear samples. `columns` is a buffer of two rows."""
     height, width = plane.shape
+    pixels = plane.ravel()
     for index in range(size):
-        columns[index] = min(max(int(center[0] + (index + 0.5 - size / 2) * pitch[0]), 0), width - 1)
+        columns[0, index], columns[1, index] = _locate_sample(center[0], pitch[0], index + 0.5 - size / 2, width)
     for row_index in range(size):
-        row = min(max(int(center[1] + (row_index + 0.5 - size / 2) * pitch[1]), 0), height - 1)
+        row, lower_weight = _locate_sample(center[1], pitch[1], row_index + 0.5 - size / 2, height)
+        upper_weight = 2**_POSITION_BIT_COUNT - lower_weight
         for index in range(size):
-            samples[row_index * size + index] = plane[row, columns[index]]
+            upper = uint32(row * width + columns[0, index])
+            lower = uint32(upper + width)
+            left = pixels[upper] * upper_weight + pixels[lower] * lower_weight
+            right = pixels[uint32(upper + 1)] * upper_weight + pixels[uint32(lower + 1)] * lower_weight
+            total = (left << _POSITION_BIT_COUNT) + (right - left) * columns[1, index]
+            samples[row_index * size + index] = total + 2 ** (2 * _POSITION_BIT_COUNT - 1) >> 2 * _POSITION_BIT_COUNT
 
 
 @compile_inline
@@ -84,18 +113,17 @@ def _compare_template(template: Array, window: Array, costs: Array) -> None:
 
 
 @compile_inline
-def _average_hypotheses(costs: Array) -> tuple[float32, float32, float32]:
-    """Weight each hypothesis by the -24th power of its cost."""
-    min_cost = int32(2**31 - 1)
-    for index in range(len(_COST_FACTORS)):
-        min_cost = min(min_cost, int32(costs[index] * _COST_FACTORS[index]))
+def _average_hypotheses(costs: Array, scale_count: int, uprightness: float) -> tuple[float32, float32, float32]:
+    """Weight each hypothesis by the -12th power of its cost, and those of another size also by 1 - `uprightness`."""
+    scaled_weight = float32(1 - uprightness)
+    extra_cost = float32(uprightness * _UPRIGHT_DIFFERENCE * _TEMPLATE_SIZE**2)
     x = y = log_scale = total = float32(0)
-    for index in range(len(_COST_FACTORS)):
-        # The lower limit avoids subnormal numbers, which are slow.
-        ratio = max(float32(min_cost) / float32(int32(costs[index] * _COST_FACTORS[index])), float32(0.1))
+    for index in range(scale_count * _OFFSET_COUNT):
+        # The numerator is a typical cost. It keeps the weights within float32's range of normal numbers.
+        ratio = float32(2**11) / ((costs[index] + extra_cost) * _COST_FACTORS[index])
         weight = ratio * ratio * ratio
-        for _ in range(3):
-            weight *= weight
+        weight *= weight
+        weight *= weight * (float32(1) if index < _OFFSET_COUNT else scaled_weight)
         x += weight * _HYPOTHESES[0, index]
         y += weight * _HYPOTHESES[1, index]
         log_scale += weight * _HYPOTHESES[2, index]
@@ -103,46 +131,73 @@ def _average_hypotheses(costs: Array) -> tuple[float32, float32, float32]:
     return x / total, y / total, log_scale / total
 
 
-@compile_kernel(describe_input(types.uint8, 2), describe_input(types.uint8, 2), ROWS, types.float32[:, ::1], types.f8)
+@compile_inline
+def _share_corrections(candidates: Array, corrections: Array, motions: Array) -> None:
+    """Add to each motion the mean of `corrections`, weighted by their last row and by the squared overlap."""
+    fields = np.empty((5, len(candidates)), float32)  # the corners, and the inverse of the area
+    for index in range(len(candidates)):
+        for axis in range(4):
+            fields[axis, index] = candidates[index, axis]
+        area = max(fields[2, index] - fields[0, index], 0) * max(fields[3, index] - fields[1, index], 0)
+        fields[4, index] = 1 / (area + 1e-6)
+    for index in range(len(candidates)):
+        x0, y0, x1, y1 = fields[0, index], fields[1, index], fields[2, index], fields[3, index]
+        x = y = log_scale = float32(0)
+        total = float32(1e-3)
+        for other in range(len(candidates)):
+            width = max(min(x1, fields[2, other]) - max(x0, fields[0, other]), float32(0))
+            height = max(min(y1, fields[3, other]) - max(y0, fields[1, other]), float32(0))
+            weight = width * height * fields[4, index] * width * height * fields[4, other] * corrections[3, other]
+            x += weight * corrections[0, other]
+            y += weight * corrections[1, other]
+            log_scale += weight * corrections[2, other]
+            total += weight
+        motions[index, 0] += x / total
+        motions[index, 1] += y / total
+        growth = (1 - _measure_uprightness(candidates[index])) * log_scale / total
+        motions[index, 2] = min(max(motions[index, 2] + growth, -1), 1)
+
+
+@compile_kernel(_PLANE, _PLANE, ROWS, types.float32[:, ::1], types.float64)
 def _shift_boxes(reference: Array, plane: Array, candidates: Array, motions: Array, prediction_factor: float) -> Array:
     """Update `motions`, the rows of (x, y, log scale) since `reference`, and return the candidates in `plane`."""
-    columns = np.empty(_WINDOW_SIZE, uint16)
+    columns = np.empty((2, _WINDOW_SIZE), int32)
     template = np.empty(_TEMPLATE_SIZE**2, uint8)
     window = np.zeros(_WINDOW_SIZE**2 + _TEMPLATE_SIZE, uint8)
     costs = np.empty(len(_COST_FACTORS), uint16)
-    sums = np.zeros((len(candidates), 4))  # of the weighted corrections of `motions`, and of the weights
+    corrections = np.zeros((4, len(candidates)), float32)  # of x, y and the log scale, and their weight
     for index in range(len(candidates)):
         box = candidates[index]
         for axis in range(3):
             motions[index, axis] *= prediction_factor
         if not box[4] > _SCORE_RANGE[0]:
             continue
-        center = ((box[0] + box[2]) / 2, (box[1] + box[3]) / 2)
-        x_pitch = max(_TEMPLATE_FRACTION / _TEMPLATE_SIZE * (box[2] - box[0]), _MIN_PITCH)
-        y_pitch = max(_TEMPLATE_FRACTION / _TEMPLATE_SIZE * (box[3] - box[1]), _MIN_PITCH)
+        width = box[2] - box[0]
+        height = box[3] - box[1]
+        uprightness = _measure_uprightness(box)
+        offset = uprightness * _HEAD_FRACTION / 2 * height  # of the template's centre
+        center = ((box[0] + box[2]) / 2, (box[1] + box[3]) / 2 + offset)
+        x_pitch = max(_TEMPLATE_FRACTION / _TEMPLATE_SIZE * width, _MIN_PITCH)
+        y_pitch = max((_TEMPLATE_FRACTION * height - 2 * offset) / _TEMPLATE_SIZE, _MIN_PITCH)
         scale = math.exp(motions[index, 2])
-        predicted_center = (center[0] + motions[index, 0], center[1] + motions[index, 1])
+        predicted_center = (center[0] + motions[index, 0], center[1] + motions[index, 1] + (scale - 1) * offset)
         _sample_square(plane, predicted_center, (x_pitch * scale, y_pitch * scale), _WINDOW_SIZE, columns, window)
-        for scale_index in range(len(_LOG_SCALES)):
+        scale_count = len(_LOG_SCALES) if uprightness < 1 else 1
+        for scale_index in range(scale_count):
             factor = math.exp(-_LOG_SCALES[scale_index])
             _sample_square(reference, center, (x_pitch * factor, y_pitch * factor), _TEMPLATE_SIZE, columns, template)
             _compare_template(template, window, costs[scale_index * _OFFSET_COUNT :])
-        x, y, log_scale = _average_hypotheses(costs)
-        for other in range(len(candidates)):
-            overlap = measure_overlap(candidates, index, candidates, other)
-            if overlap > _OVERLAP_RANGE[0]:
-                weight = ramp_value(overlap, _OVERLAP_RANGE) ** 2 * ramp_value(box[4], _SCORE_RANGE)
-                sums[other, 0] += weight * x * x_pitch * scale
-                sums[other, 1] += weight * y * y_pitch * scale
-                sums[other, 2] += weight * log_scale
-                sums[other, 3] += weight
+        x, y, log_scale = _average_hypotheses(costs, scale_count, uprightness)
+        corrections[0, index] = x * x_pitch * scale
+        corrections[1, index] = (y * y_pitch - log_scale * offset) * scale
+        corrections[2, index] = log_scale
+        corrections[3, index] = ramp_value(box[4], _SCORE_RANGE)
+    _share_corrections(candidates, corrections, motions)
     shifted = candidates.copy()
     for index in range(len(candidates)):
-        for axis in range(3):
-            motions[index, axis] += sums[index, axis] / (sums[index, 3] + 1e-3)
-        motions[index, 2] = min(max(motions[index, 2], -1), 1)
+        relative_growth = math.expm1(motions[index, 2]) / 2
         for axis in range(2):
-            growth = (candidates[index, 2 + axis] - candidates[index, axis]) / 2 * math.expm1(motions[index, 2])
+            growth = (candidates[index, 2 + axis] - candidates[index, axis]) * relative_growth
             shifted[index, axis] += motions[index, axis] - growth
             shifted[index, 2 + axis] += motions[index, axis] + growth
     return shifted
