@@ -2,7 +2,6 @@
 
 import csv
 import shutil
-import time
 
 import pytest
 
@@ -11,21 +10,14 @@ from dpsplit.feed.hourly import files
 from dpsplit.protocol.identity import Role
 from tests.support.control_room import ControlRoom, poll_until
 from tests.support.deployment import wait_until
-from tests.support.stored_counts import store_minutes
+from tests.support.stored_counts import DEVICE_IDS, START_MINUTE, store_fleet_counts
 
-DEVICE_IDS = ["a1", "a2", "b1", "plain"]
 LABELS = "device_id,district,line\na1,=north,7\na2,=north,8\nb1,south,7\n"
-START_MINUTE = (int(time.time()) // 86400 - 3) * 1440
 RANGE = ("--since", 60 * START_MINUTE, "--until", 60 * START_MINUTE + 7200, "--interval", "2h")
 
 
 def get_data_directory(room, name="feed"):
     return room.configuration.get_data_directory(Role.FEED, name)
-
-
-def store_counts(room, name="feed"):
-    with database.open_writer(get_data_directory(room, name) / database.FILE_NAME) as connection:
-        return store_minutes(connection, DEVICE_IDS, range(START_MINUTE, START_MINUTE + 120))
 
 
 async def wait_for_files(room, name="feed"):
@@ -47,7 +39,7 @@ def sum_counts(rows, *columns):
 
 
 async def test_counts_are_selected_and_summed_by_label(tmp_path):
-    crossings = store_counts(room := ControlRoom(tmp_path))
+    crossings = store_fleet_counts(room := ControlRoom(tmp_path))
     (tmp_path / "labels.csv").write_text(LABELS)
     async with room.run_servers():
         await room.enroll_devices(*DEVICE_IDS, "unused")
@@ -91,7 +83,7 @@ async def test_counts_are_selected_and_summed_by_label(tmp_path):
 @pytest.mark.slow
 async def test_sums_without_minutes_survive_damage_a_lost_disk_and_the_loss_of_every_disk(tmp_path):
     room = ControlRoom(tmp_path, service_names=("feed", "second"))
-    expected_counts = {(name,): count for name, count in store_counts(room).items()}
+    expected_counts = {(name,): count for name, count in store_fleet_counts(room).items()}
 
     async def check_counts():
         return sum_counts(await query_rows(room, "--group-by", "device_id"), "device_id") == expected_counts

@@ -12,8 +12,9 @@ from tests.support.deployment import wait_until
 
 
 @contextlib.asynccontextmanager
-async def serve_page(directory, roles=DEFAULT_ROLES, **room_options):
+async def serve_page(directory, roles=DEFAULT_ROLES, *, prepare_room=lambda room: None, **room_options):
     room, addresses = ControlRoom(directory, **room_options), []
+    prepare_room(room)
     port = room.configuration.feed_services[0].page_port
     async with (
         room.run_servers(roles),

@@ -1,14 +1,27 @@
 """Random minutes of counts in a feed service's database, with gaps, flags and changed layouts."""
 
+import time
+
 import numpy as np
 
 from dpsplit.feed import count_records, database
 from dpsplit.feed.count_writer import CountWriter
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.count_messages import ShapeNames
+from dpsplit.protocol.identity import Role
 
 CLASS_NAMES = ("pedestrian", "cyclist")
 LAYOUTS = (ShapeNames(("gate",), ("left",)), ShapeNames(("it's", "gate"), ()), ShapeNames(("=door",), ("left",)))
+DEVICE_IDS = ["a1", "a2", "b1", "plain"]
+START_MINUTE = (int(time.time()) // 86400 - 3) * 1440
+
+
+def store_fleet_counts(room):
+    """Store two hours of DEVICE_IDS in the database of the stopped service `feed`, and return their crossings."""
+    with database.open_writer(
+        room.configuration.get_data_directory(Role.FEED, "feed") / database.FILE_NAME
+    ) as connection:
+        return store_minutes(connection, DEVICE_IDS, range(START_MINUTE, START_MINUTE + 120))
 
 
 def store_minutes(connection, device_ids, minutes, *, seed=0, has_current_layouts=True):

@@ -9,6 +9,7 @@ import typer
 import typer.core
 
 from dpsplit.cli import (
+    api,
     audit,
     backup,
     budget,
@@ -71,6 +72,7 @@ app.add_typer(control_room.lines_app, name="lines")
 app.add_typer(labels.app, name="labels")
 app.command("acknowledge")(control_room.acknowledge_alerts)
 app.command("sign-in")(control_room.create_sign_in_link)
+app.add_typer(api.tokens_app, name="tokens")
 app.add_typer(feed.app, name="feed")
 app.add_typer(enroll.app, name="enroll")
 app.command("revoke")(enroll.revoke_devices)

@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from dpsplit.cli import camera, control_room, serve_cameras
+from dpsplit.cli import api, camera, control_room, serve_cameras
 from dpsplit.cli.adapter import CommandGroup
 from dpsplit.cli.operator import ConfigurationGroup, ServerNameOption
 from dpsplit.common.events import Event, Ready
@@ -68,4 +68,5 @@ app.command("aggregation_helper", hidden=True)(serve_role)
 app.command("device")(camera.serve_device)
 app.command("cameras")(serve_cameras.serve_cameras)
 app.command("broker")(serve_broker)
+app.command("api")(api.serve_api)
 app.command("page")(control_room.serve_page)

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
+from dpsplit.common.errors import InvalidInputError
 from dpsplit.feed.count_queries import MinuteReader, check_boundaries, list_cameras
 from dpsplit.feed.hourly.files import HourlyDirectory, get_shard
 from dpsplit.feed.hourly.plans import QueryPlan, plan_query
@@ -24,7 +25,7 @@ def sum_groups(connection: sqlite3.Connection, request: SumsRequest, directory: 
     cursor = (get_shard(request.first_device_id), request.first_device_id) if request.first_device_id else (0, "")
     cameras = sorted((get_shard(name), name) for name, group in groups.items() if group is not None)
     cameras = [camera for camera in cameras if camera >= cursor]
-    page_size = _compute_page_size(connection, request, directory, cameras[0][0]) if cameras else 0
+    page_size = _compute_page_size(connection, request, directory, cameras) if cameras else 0
     page = cameras[:page_size]
 
     accumulator = SumAccumulator(len(request.boundaries) - 1, MAX_SUM_VALUE_COUNT)
@@ -42,10 +43,20 @@ def sum_groups(connection: sqlite3.Connection, request: SumsRequest, directory: 
 
 
 def _compute_page_size(
-    connection: sqlite3.Connection, request: SumsRequest, directory: HourlyDirectory | None, shard: int
+    connection: sqlite3.Connection,
+    request: SumsRequest,
+    directory: HourlyDirectory | None,
+    cameras: list[tuple[int, str]],
 ) -> int:
-    (plan,) = plans = plan_query(connection, directory, request.boundaries, [shard])
+    """The first camera's shard stands for all. Raise InvalidInputError if `cameras` exceed the request's limit."""
+    (plan,) = plans = plan_query(connection, directory, request.boundaries, [cameras[0][0]])
     minute_hour_count = MinuteReader(connection, plans).count_hours()
+    max_count = request.max_minute_camera_hour_count
+    if max_count is not None and len(cameras) * minute_hour_count > max_count:
+        raise InvalidInputError(
+            f"up to {minute_hour_count:,} hours of {len(cameras):,} cameras would be summed from minutes, and the "
+            f"limit is {max_count:,} camera-hours; use intervals of whole hours, or select fewer cameras or hours"
+        )
     return 1 + min(
         _PAGE_MINUTE_CAMERA_HOUR_COUNT // minute_hour_count, _PAGE_FILE_CAMERA_HOUR_COUNT // (1 + len(plan.periods))
     )

@@ -1,6 +1,5 @@
 """Tokens that carry an operator's authority to the page. The store holds their digests, for every feed service."""
 
-import hashlib
 import secrets
 from typing import Literal
 
@@ -9,7 +8,7 @@ from msgspec import Struct, structs
 from dpsplit.common.errors import PermissionDeniedError
 from dpsplit.feed.camera_setups import build_action_put
 from dpsplit.protocol.codec import encode_message
-from dpsplit.protocol.control_room_messages import TOKEN_PREFIX, OperatorToken, SignInRequest
+from dpsplit.protocol.control_room_messages import TOKEN_PREFIX, OperatorToken, SignInRequest, compute_token_digest
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.store.interface import MAX_TRANSACTION_KEY_COUNT, Store, Transaction
@@ -83,4 +82,4 @@ class OperatorTokens:
 
 
 def _build_key(token: str) -> str:
-    return TOKEN_PREFIX + hashlib.sha256(token.encode()).hexdigest()
+    return TOKEN_PREFIX + compute_token_digest(token).hex()

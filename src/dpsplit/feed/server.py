@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import functools
 import gc
 import itertools
 import logging
@@ -22,6 +23,7 @@ from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently, run_with_shutdown, wait_with_timeout
 from dpsplit.configuration.endpoints import FeedServiceEndpoint
 from dpsplit.feed import camera_setups, count_copies, count_queries, count_tables, database, group_queries, operators
+from dpsplit.feed.api_tokens import check_api_token
 from dpsplit.feed.camera_copies import READ_CAMERAS, CameraCopies
 from dpsplit.feed.camera_setups import CameraSetup
 from dpsplit.feed.cameras import list_seen_alert_kinds
@@ -156,6 +158,7 @@ class _FeedService:
             messages.GET_SETUP_REVISIONS: lambda _, device_ids: camera_setups.read_revisions(self._store, device_ids),
             messages.GET_LAYOUTS: self._get_layouts,
             READ_LABELS: self._labels.read_labels,
+            messages.CHECK_API_TOKEN: functools.partial(check_api_token, self._runtime, self._store),
             messages.ISSUE_TOKEN: self._tokens.issue_token,
             messages.SIGN_IN: self._tokens.sign_in,
             messages.CHECK_TOKEN: self._tokens.check_token,

@@ -1,11 +1,13 @@
 """A planner's query, as the command, the API and the page take it, and its rows: by camera, or summed over groups."""
 
 import asyncio
+import contextlib
 import csv
 import io
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Iterator, Sequence
 from typing import Annotated, Any, NamedTuple
 
+import msgspec
 from msgspec import Meta, Struct, structs
 
 from dpsplit.clients.label_client import LabelReader, LabelTable, parse_selector
@@ -23,6 +25,9 @@ from dpsplit.protocol.sum_messages import SumsRequest
 from dpsplit.transport.runtime import Runtime
 
 MAX_GROUP_KEY_COUNT = 8
+MAX_REPORT_ROW_COUNT = 500_000  # of a document in memory
+# What a document may cost each partition, as cameras times the hours that are summed from minutes.
+MAX_MINUTE_CAMERA_HOUR_COUNT = 400_000
 SUM_COLUMNS = (*CountRow.__struct_fields__[1:], "camera_count")
 _CALL_VALUE_COUNT = 500_000  # of the groups that one call sums, if they have `_TYPICAL_SERIES_COUNT` rows each
 _TYPICAL_SERIES_COUNT = 16
@@ -58,10 +63,15 @@ class CountReport:
         utc_offsets_minutes: tuple[int, ...] | None = None,
     ) -> None:
         """Rows have the times of `utc_offsets_minutes`, by interval, or else those of the machine's time zone."""
+        if utc_offsets_minutes is not None and (
+            len(utc_offsets_minutes) != len(query.boundaries) - 1 or max(map(abs, utc_offsets_minutes)) >= 1440
+        ):
+            raise InvalidInputError("utc_offsets_minutes must list one offset of less than a day per interval")
         self._runtime = runtime
         self._label_reader = label_reader
         self._query = query
         self._row_arguments = query.boundaries, now_s, utc_offsets_minutes
+        self._max_minute_camera_hour_count: int | None = None
         self._selector = parse_selector(query.labels)
         self._group_keys = list(dict.fromkeys(labels.check_key(labels.normalize_key(key)) for key in query.group_by))
         if len(self._group_keys) > MAX_GROUP_KEY_COUNT:
@@ -75,7 +85,29 @@ class CountReport:
         """The byte order mark makes spreadsheets read the file as UTF-8."""
         return "\ufeff".encode() + format_csv([self.columns])
 
-    async def fetch_pages(self) -> AsyncIterator[RowPage]:
+    async def build_document(self, *, is_csv: bool) -> bytes:
+        """Return all rows as CSV or as a JSON array, or raise InvalidInputError as soon as they exceed a limit."""
+        self._max_minute_camera_hour_count = MAX_MINUTE_CAMERA_HOUR_COUNT
+        pages = []
+        row_count = 0
+        async with contextlib.aclosing(self.fetch_pages()) as all_pages:
+            async for page in all_pages:
+                pages.append(page)
+                row_count += page.row_count
+                if row_count > MAX_REPORT_ROW_COUNT:
+                    raise InvalidInputError(
+                        f"the result has over {MAX_REPORT_ROW_COUNT:,} rows; select fewer cameras, sum them, or choose "
+                        "a longer interval. `dpsplit counts --csv FILE` has no limit"
+                    )
+
+        def format_pages() -> bytes:
+            if is_csv:
+                return b"".join([format_csv([self.columns]), *(page.format_csv() for page in pages)])
+            return b"[" + b",".join(msgspec.json.encode(page.list_rows())[1:-1] for page in pages) + b"]"
+
+        return await asyncio.to_thread(format_pages)
+
+    async def fetch_pages(self) -> AsyncGenerator[RowPage, None]:
         """Yield pages that each have a row."""
         table = LabelTable({})
         if self._selector or set(self._group_keys) - {labels.DEVICE_KEY}:
@@ -132,7 +164,14 @@ class CountReport:
                 for device_id, values in device_values.items()
                 if indexes.get(values) != default_group
             }
-            request = SumsRequest(query.boundaries, groups, default_group, query.shape_name, query.is_total)
+            request = SumsRequest(
+                query.boundaries,
+                groups,
+                default_group,
+                query.shape_name,
+                query.is_total,
+                max_minute_camera_hour_count=self._max_minute_camera_hour_count,
+            )
             result = await fetch_group_sums(self._runtime, request)
             has_series = has_series or bool(result.sums.keys)
             yield self._build_group_page(result, list(indexes))

@@ -59,7 +59,13 @@ FROZEN_NOTE = (
     "Releases 0.1 and 0.2 sent noised features, and bounded one face-sized region of the picture in the unit rho. That "
     "spend is frozen. It is never converted to epsilon, and the figures above do not cover it."
 )
-_ACTION_LABELS = {"enroll": "Enrol", "sign_in": "Issue a sign-in link", "raise_budget": "Raise budgets"}
+_ACTION_LABELS = {
+    "create_api_token": "Issue an API token",
+    "revoke_api_token": "Revoke an API token",
+    "enroll": "Enrol",
+    "sign_in": "Issue a sign-in link",
+    "raise_budget": "Raise budgets",
+}
 _FIELD_FORMATS = {
     "feature_budget": "earlier feature budget of rho {:,.15g}",
     "training_budget": "training budget of rho {:,.15g}",
@@ -68,6 +74,7 @@ _FIELD_FORMATS = {
     "charged_duration_s": "charged for {:,} s",
     "source_version": "with the weights of version {}",
     "first_version": "versions continue at {}",
+    "further_devices": "and {:,} further cameras",
     "public_keys": "new public keys",
     "lines": "lines: {}",
     "zones": "zones: {}",

@@ -5,6 +5,7 @@ which the feed service checks.
 """
 
 import asyncio
+import codecs
 import importlib.resources
 import ipaddress
 import json
@@ -12,15 +13,15 @@ import logging
 import os
 import re
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Awaitable, Callable, Collection
 from pathlib import PurePath
 from typing import Any, NoReturn
 
 import msgspec
 from aiohttp import web
-from yarl import URL
 
 from dpsplit.clients.feed_client import call_feed_service
+from dpsplit.clients.label_client import LabelReader
 from dpsplit.common.errors import (
     DpsplitError,
     InvalidInputError,
@@ -31,14 +32,16 @@ from dpsplit.common.errors import (
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH
 from dpsplit.monitoring import counts
+from dpsplit.monitoring.api.server import PATH_PREFIX, Api
 from dpsplit.monitoring.local_users import LocalUserCheck
+from dpsplit.monitoring.overview import LabelsRequest, Overview, TotalsRequest
 from dpsplit.monitoring.status import StatusPoller
+from dpsplit.monitoring.web_server import describe_outage, serve_requests
 from dpsplit.protocol import camera_layout
 from dpsplit.protocol import control_room_messages as messages
 from dpsplit.protocol.feed_messages import READ_FRAMES
-from dpsplit.protocol.identity import Role
+from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.method import Method
-from dpsplit.transport.rpc_client import find_unanswered_role
 from dpsplit.transport.runtime import Runtime
 
 _POLL_INTERVAL_S = 2
@@ -95,21 +98,10 @@ async def run_status_page(
     On a loopback address, only this process's user, root and `allowed_user_ids` are served.
     """
     page = _Page(runtime, host, LocalUserCheck({0, os.geteuid(), *allowed_user_ids}))
-    # A call ends with the browser's request, so a change that the browser has abandoned is not sent again.
-    server = web.Server(page.handle_request, access_log=None, handler_cancellation=True)
-    runner = web.ServerRunner(server, shutdown_timeout=0.1)
-    await runner.setup()
-    try:
-        try:
-            await web.TCPSite(runner, host, port).start()
-        except OSError as error:
-            raise DpsplitError(f"the page cannot listen on {host}:{port}: {error}") from error
-        page.is_loopback = all(ipaddress.ip_address(address[0]).is_loopback for address in runner.addresses)
-        on_ready(str(URL.build(scheme="http", host=host, port=runner.addresses[0][1], path="/")))
+    async with serve_requests(runtime, page.handle_request, "the page", host, port) as site:
+        page.is_loopback = site.is_loopback
+        on_ready(str(site.url))
         await page.follow_status()
-    finally:
-        await runner.cleanup()
-        await runtime.client.close()
 
 
 class _Page:
@@ -117,6 +109,15 @@ class _Page:
         self._runtime, self._listen_host = runtime, listen_host
         self._user_check = user_check
         self.is_loopback = True
+        label_reader = LabelReader(runtime)
+        self._api = Api(runtime, label_reader)
+        overview = Overview(runtime, label_reader)
+        # By path: the type of the request, and the function that answers it.
+        self._local_calls: dict[str, tuple[type, Callable[[Any], Awaitable[object]]]] = {
+            "/api/list_labels": (LabelsRequest, overview.fetch_labels),
+            "/api/query_totals": (TotalsRequest, overview.fetch_totals),
+            "/api/list_positions": (Empty, lambda _: overview.fetch_positions()),
+        }
         self._poller = StatusPoller(runtime)
         self._has_status = asyncio.Event()
         self._token_times_s: dict[str, float] = {}  # when the feed service last accepted each
@@ -138,11 +139,13 @@ class _Page:
             await asyncio.sleep(_POLL_INTERVAL_S)
 
     async def handle_request(self, request: web.BaseRequest) -> web.Response:
+        if self.is_loopback and request.path.startswith(PATH_PREFIX):  # its tokens must not cross a network unencrypted
+            return await self._api.handle_request(request)
         try:
             response = await self._answer_request(request)
         except UnavailableError as error:
             _logger.debug("%s failed: %s", request.path, error)
-            response = web.Response(status=error.http_status, text=_describe_outage(error))
+            response = web.Response(status=error.http_status, text=describe_outage(error))
         except DpsplitError as error:
             response = web.Response(status=error.http_status, text=str(error))
         response.headers.update(_HEADERS)
@@ -154,10 +157,19 @@ class _Page:
         if self.is_loopback and not await self._user_check.is_allowed(request.transport):
             raise PermissionDeniedError("another user runs this page; see --allow-user of `dpsplit serve page`")
         method = _METHODS_BY_PATH.get(request.path)
-        if request.method not in (allowed_methods := ("POST",) if method else ("GET", "HEAD")):
+        allowed_methods = ("POST",) if method or request.path in self._local_calls else ("GET", "HEAD")
+        if request.method not in allowed_methods:
             return web.Response(status=405, headers={"Allow": ", ".join(allowed_methods)})
         if method:
             return await self._forward_call(request, method)
+        if request.path in self._local_calls:
+            request_type, answer_call = self._local_calls[request.path]
+            message = await _read_message(request, request_type)
+            result = await answer_call(message)
+            body = result if isinstance(result, bytes) else msgspec.json.encode(result)
+            if getattr(message, "is_csv", False):
+                return web.Response(body=codecs.BOM_UTF8 + body, content_type="text/csv", charset="utf-8")
+            return web.Response(body=body, content_type="application/json")
         if request.path == "/status.json":
             await wait_with_timeout(self._has_status.wait(), _BODY_TIMEOUT_S)
         if request.path not in self._files:
@@ -166,20 +178,10 @@ class _Page:
         return web.Response(body=body, content_type=content_type, charset="utf-8")
 
     async def _forward_call(self, request: web.BaseRequest, method: Method[Any, Any]) -> web.Response:
-        """A browser sends JSON to another origin only after a preflight request, which this server refuses."""
-        if (
-            request.content_type != "application/json"
-            or request.headers.get("Sec-Fetch-Site", "same-origin") != "same-origin"
-        ):
-            raise PermissionDeniedError("a call must be application/json from this page's own origin")
-        try:
-            async with asyncio.timeout(_BODY_TIMEOUT_S):
-                message = msgspec.json.decode(await request.read(), type=method.request_type)
-            if method is messages.CHANGE_CAMERAS:
-                layouts = {name: camera_layout.normalize_layout(layout) for name, layout in message.layouts.items()}
-                message = msgspec.structs.replace(message, layouts=layouts)
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, TimeoutError) as error:
-            raise InvalidInputError(_describe_invalid_request(error)) from error
+        message = await _read_message(request, method.request_type)
+        if method is messages.CHANGE_CAMERAS:
+            layouts = {name: camera_layout.normalize_layout(layout) for name, layout in message.layouts.items()}
+            message = msgspec.structs.replace(message, layouts=layouts)
         if method is READ_FRAMES:
             await self._check_token(request.headers.get(_TOKEN_HEADER, ""))
         if method is messages.REVOKE_TOKEN:
@@ -204,14 +206,18 @@ class _Page:
             self._token_times_s[token] = now_s
 
 
-def _describe_outage(error: UnavailableError) -> str:
-    """Return a sentence for an operator in place of a failed call's addresses and socket errors."""
-    role = find_unanswered_role(error)
-    if role is Role.FEED or (role is None and error.__cause__):
-        return "The feed service does not answer."
-    if role is Role.STORE:
-        return "The store does not answer, so lines, zones and sign-ins can be neither read nor changed."
-    return f"The {role.replace('_', ' ')} does not answer." if role else str(error)
+async def _read_message(request: web.BaseRequest, message_type: type) -> Any:
+    """A browser sends JSON to another origin only after a preflight request, which this server refuses."""
+    if (
+        request.content_type != "application/json"
+        or request.headers.get("Sec-Fetch-Site", "same-origin") != "same-origin"
+    ):
+        raise PermissionDeniedError("a call must be application/json from this page's own origin")
+    try:
+        async with asyncio.timeout(_BODY_TIMEOUT_S):
+            return msgspec.json.decode(await request.read(), type=message_type)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, TimeoutError) as error:
+        raise InvalidInputError(_describe_invalid_request(error)) from error
 
 
 def _describe_invalid_request(error: Exception) -> str:

@@ -1,5 +1,6 @@
 """What operators ask of the feed service: counts, cameras, incidents, and changes to lines and zones."""
 
+import hashlib
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
@@ -13,6 +14,7 @@ from dpsplit.protocol.method import Method, RequestT, ResponseT
 MAX_INTERVAL_COUNT = 50_000
 MAX_PAGE_SIZE = 10_000
 TOKEN_PREFIX = "feed/tokens/"  # in the store; a backup omits it, so that no restore revives a token
+API_TOKEN_START = "dpsplit_"  # by which a scanner for secrets can find one
 _MAX_REQUEST_BYTES = 2**21
 _MAX_RESPONSE_BYTES = 128 * 2**20
 
@@ -166,6 +168,10 @@ class SignInRequest(Struct, frozen=True):
     token: Annotated[str, Meta(min_length=32, max_length=200)]
 
 
+def compute_token_digest(token: str) -> bytes:
+    return hashlib.sha256(token.encode()).digest()
+
+
 def _declare_method(
     name: str, request_type: type[RequestT], response_type: type[ResponseT]
 ) -> Method[RequestT, ResponseT]:
@@ -184,3 +190,4 @@ ISSUE_TOKEN = Method("issue_token", Empty, OperatorToken, [Role.OPERATOR])
 SIGN_IN = _declare_method("sign_in", SignInRequest, OperatorToken)
 CHECK_TOKEN = _declare_method("check_token", str, OperatorToken)
 REVOKE_TOKEN = _declare_method("revoke_token", str, Empty)
+CHECK_API_TOKEN = Method("check_api_token", bytes, str, [Role.MONITOR])  # takes its digest, and returns its name

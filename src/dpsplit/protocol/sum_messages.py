@@ -27,6 +27,7 @@ class SumsRequest(Struct, frozen=True):
     shape_name: str | None = None
     merges_shapes: bool = False  # also sum over names and directions, which leaves one row per kind and class
     first_device_id: str = ""  # a response's `next_device_id`
+    max_minute_camera_hour_count: Count | None = None  # refuse more cameras times hours that no file supplies
 
 
 class SumsResponse(Struct):

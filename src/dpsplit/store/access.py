@@ -3,6 +3,7 @@
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
 from dpsplit.protocol.identity import Role
 from dpsplit.store.interface import (
+    API_TOKEN_PREFIX,
     LABEL_PREFIX,
     LATEST_VERSION_KEY,
     MAX_TRANSACTION_KEY_COUNT,
@@ -28,7 +29,7 @@ READ_PREFIXES = {
     **WRITE_PREFIXES,
     Role.ACCOUNTANT: ("accounts/", "policy/", LATEST_VERSION_KEY, SERVING_VERSION_KEY, ROUND_KEY),
     Role.COORDINATOR: ("rounds/", "models/", "accounts/"),
-    Role.FEED: ("feed/", LABEL_PREFIX),
+    Role.FEED: ("feed/", LABEL_PREFIX, API_TOKEN_PREFIX),
 }
 
 

@@ -20,6 +20,8 @@ ROUND_KEY = "rounds/current"
 MIN_VERSION_KEY = "policy/min_version"
 # Holds the cameras' labels, as `label_records.py` describes.
 LABEL_PREFIX = "labels/"
+# Holds the digests of the API's tokens, as `token_records.py` describes.
+API_TOKEN_PREFIX = "api_tokens/"
 # Absent only while a restore is incomplete. A store without this key serves operators only.
 COMPLETE_KEY = "store/complete"
 # Holds the evidence that the store lacks acknowledged writes. A store with this key serves operators only.

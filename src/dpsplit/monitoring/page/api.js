@@ -1,6 +1,6 @@
 // Calls to the page's server, polling, and the operator's token.
 
-import { setText } from "./dom.js";
+import { createElement, setText } from "./dom.js";
 
 const TIMEOUT_MS = 10_000;
 const failures = new Map();
@@ -9,17 +9,29 @@ export const getSession = () => JSON.parse(sessionStorage.getItem("session"));
 export const setSession = (session) => sessionStorage.setItem("session", JSON.stringify(session));
 
 /** Send a GET request, or a POST request with `message`. An error's message is a sentence for the operator. */
-export async function sendRequest(path, message) {
+export async function sendRequest(path, message, timeoutMs = TIMEOUT_MS) {
   const headers = { "Content-Type": "application/json", "Dpsplit-Token": getSession()?.token ?? "" };
   const options = { method: "POST", headers, body: JSON.stringify(message) };
-  const response = await fetch(path, { ...(message && options), signal: AbortSignal.timeout(TIMEOUT_MS) }).catch((error) => {
+  const response = await fetch(path, { ...(message && options), signal: AbortSignal.timeout(timeoutMs) }).catch((error) => {
     throw new Error(error.name === "TimeoutError" ? "The servers do not answer in time." : "The page's server does not answer.");
   });
   if (!response.ok) throw Object.assign(new Error(await response.text()), { status: response.status });
   return response;
 }
 
-export const callMethod = async (name, message) => (await sendRequest(`api/${name}`, message)).json();
+export const callMethod = async (name, message, timeoutMs) => (await sendRequest(`api/${name}`, message, timeoutMs)).json();
+
+/** Save the response as a file. Return null, or the failure's text. */
+export async function downloadFile(path, message, fileName, timeoutMs) {
+  try {
+    const href = URL.createObjectURL(await (await sendRequest(path, message, timeoutMs)).blob());
+    createElement("a", { href, download: fileName }).click();
+    URL.revokeObjectURL(href);
+    return null;
+  } catch (error) {
+    return `The export failed: ${error.message}`;
+  }
+}
 
 /** Return null if the change was applied, or else its failure. Only a 4xx status proves that it was not applied. */
 export async function changeCameras(change) {

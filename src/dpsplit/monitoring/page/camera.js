@@ -53,6 +53,10 @@ export function showCamera(signal, deviceId = "") {
     const columns = [...format.INCIDENT_COLUMNS, format.DESCRIPTION_COLUMN];
     updateTable(parts.incidents, columns, incidents, (incident) => incident.incident_id, "None has been recorded.");
   }, () => clearStatus(parts));
+  startPolling(signal, 30_000, () => callMethod("list_labels", { device_id: deviceId }), ({ camera_labels: labels }) => {
+    const createLabel = ([key, value]) => createElement("div", {}, createElement("dt", {}, key), createElement("dd", {}, value));
+    updateChildren(parts.labels, Object.entries(labels), (entry) => JSON.stringify(entry), createLabel, () => {});
+  });
   const refreshCharts = showCharts(signal, deviceId, parts);
 
   parts.acknowledge.onclick = async () => {

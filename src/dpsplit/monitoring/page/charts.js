@@ -1,8 +1,8 @@
 // A camera's counts: one bar chart per line or zone, and their export.
 
-import { callMethod, sendRequest, startPolling } from "./api.js";
+import { callMethod, downloadFile, startPolling } from "./api.js";
 import { createElement, createSvgElement, setText, showError, updateChildren } from "./dom.js";
-import { createTimeFormatter, formatCount, formatWords, getClassColor } from "./format.js";
+import { createTimeFormatter, formatCount, formatWords, getClassColor, listUtcOffsets } from "./format.js";
 
 const formatClock = createTimeFormatter({ hour: "2-digit", minute: "2-digit" });
 const formatDay = createTimeFormatter({ month: "short", day: "numeric" });
@@ -136,17 +136,9 @@ export function showCharts(signal, deviceId, parts) {
   }
 
   async function exportCounts() {
-    try {
-      const request = buildRequest();
-      const offsets = request.boundaries.slice(0, -1).map((minute) => -new Date(60_000 * minute).getTimezoneOffset());
-      const path = `api/export_counts?${new URLSearchParams({ class_name: parts.className.value, utc_offsets_minutes: offsets })}`;
-      const href = URL.createObjectURL(await (await sendRequest(path, request)).blob());
-      createElement("a", { href, download: `${deviceId}-counts.csv` }).click();
-      URL.revokeObjectURL(href);
-      showError(parts.exportError, null);
-    } catch (error) {
-      showError(parts.exportError, `The export failed: ${error.message}`);
-    }
+    const request = buildRequest();
+    const path = `api/export_counts?${new URLSearchParams({ class_name: parts.className.value, utc_offsets_minutes: listUtcOffsets(request.boundaries) })}`;
+    showError(parts.exportError, await downloadFile(path, request, `${deviceId}-counts.csv`));
   }
 
   const refresh = startPolling(signal, 5000, loadCounts, showCounts);

@@ -28,6 +28,9 @@ export function createTimeFormatter(options) {
   return (timeS) => (timeS == null ? null : formatter.format(1000 * timeS));
 }
 
+/** Return this browser's offset, in minutes, at the start of each interval. The server may not know its time zone. */
+export const listUtcOffsets = (boundaries) => boundaries.slice(0, -1).map((minute) => -new Date(60_000 * minute).getTimezoneOffset());
+
 export const formatDate = createTimeFormatter({ dateStyle: "medium" });
 export const formatTime = createTimeFormatter({ month: "short", day: "numeric", hour: "2-digit", minute: "2-digit", second: "2-digit" });
 

@@ -6,11 +6,15 @@ import { showCameras } from "./cameras.js";
 import { setText, showError, showTemplate, updateTable } from "./dom.js";
 import { showFleet } from "./fleet.js";
 import { DESCRIPTION_COLUMN, INCIDENT_COLUMNS, SERVER_COLUMN } from "./format.js";
+import { showMap } from "./map.js";
+import { showTotals } from "./totals.js";
 
 const VIEWS = new Map([
   ["", { show: showFleet, tab: "#/" }],
   ["cameras", { show: showCameras, tab: "#/cameras" }],
   ["camera", { show: showCamera, tab: "#/cameras" }],
+  ["totals", { show: showTotals, tab: "#/totals" }],
+  ["map", { show: showMap, tab: "#/map" }],
   ["outages", { show: showOutages, tab: "#/outages" }],
 ]);
 let viewController;

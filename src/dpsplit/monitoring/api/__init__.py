@@ -1,0 +1,1 @@
+"""The read-only HTTP API for counts and cameras."""

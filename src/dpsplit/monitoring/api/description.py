@@ -1,0 +1,106 @@
+"""The API's OpenAPI description. Its schemas derive from the types of the rows."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import msgspec
+
+from dpsplit.common.version import get_software_version
+from dpsplit.monitoring.api.parameters import CAMERA_PARAMETERS, COUNT_PARAMETERS, Parameter
+from dpsplit.monitoring.count_reports import MAX_REPORT_ROW_COUNT
+from dpsplit.monitoring.counts import CountRow
+from dpsplit.protocol.control_room_messages import CameraStatus
+
+_ERRORS = {
+    "400": "The query is invalid or too large.",
+    "401": "The token is absent, unknown, expired or revoked.",
+    "503": "A server does not answer, or is busy. Repeat the request.",
+}
+_LABEL_SCHEMA = {
+    "type": ["string", "null"],
+    "description": "A label. A key that another column has starts with label_.",
+}
+_COUNTS_SUMMARY = (
+    "One row per camera or group, interval, line or zone, class and direction. A value is null, never zero, if nothing "
+    f"was observed. A response has at most {MAX_REPORT_ROW_COUNT:,} rows."
+)
+_CAMERAS_SUMMARY = "One row per camera, with its state and its labels."
+
+
+def build_description() -> dict[str, Any]:
+    paths = {}
+    for name, summary, parameters in (
+        ("counts", _COUNTS_SUMMARY, COUNT_PARAMETERS),
+        ("cameras", _CAMERAS_SUMMARY, CAMERA_PARAMETERS),
+    ):
+        rows = {"type": "array", "items": {"$ref": f"#/components/schemas/{name}"}}
+        paths[f"/v1/{name}"] = _describe_path(
+            f"list_{name}", summary, parameters, {"application/json": {"schema": rows}}
+        )
+        paths[f"/v1/{name}.csv"] = _describe_path(
+            f"export_{name}", summary, parameters, {"text/csv": {"schema": {"type": "string"}}}
+        )
+    error_schema = {"type": "object", "properties": {"error": {"type": "string"}}, "required": ["error"]}
+    return {
+        "openapi": "3.1.0",
+        "info": {
+            "title": "dpsplit",
+            "version": get_software_version(),
+            "description": "Counts and cameras, read-only.",
+        },
+        "security": [{"token": []}],
+        "paths": paths,
+        "components": {
+            "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}},
+            "schemas": {"counts": _describe_count_row(), "cameras": _describe_camera_row(), "error": error_schema},
+        },
+    }
+
+
+def _describe_path(
+    operation_id: str, summary: str, parameters: Mapping[str, Parameter], content: dict[str, Any]
+) -> dict[str, Any]:
+    error_content = {"application/json": {"schema": {"$ref": "#/components/schemas/error"}}}
+    errors = {status: {"description": text, "content": error_content} for status, text in _ERRORS.items()}
+    items = [
+        {"name": name, "in": "query", "description": parameter.description, "schema": parameter.build_schema()}
+        | ({"example": parameter.example} if parameter.example else {})
+        for name, parameter in parameters.items()
+    ]
+    responses = {"200": {"description": "The rows.", "content": content}} | errors
+    return {"get": {"operationId": operation_id, "description": summary, "parameters": items, "responses": responses}}
+
+
+def _list_properties(row_type: type[msgspec.Struct]) -> dict[str, Any]:
+    _, components = msgspec.json.schema_components([row_type])
+    return components[row_type.__name__]["properties"]
+
+
+def _describe_count_row() -> dict[str, Any]:
+    properties = _list_properties(CountRow)
+    required_names = [name for name in properties if name != "device_id"]
+    properties |= {
+        "device_id": {"type": "string", "description": "Absent from a sum, unless it groups by device_id."},
+        "start": {"type": "string", "format": "date-time"},
+        "camera_count": {"type": "integer", "description": "Only in a sum: its cameras."},
+    }
+    return {
+        "type": "object",
+        "properties": properties,
+        "required": required_names,
+        "additionalProperties": _LABEL_SCHEMA,
+    }
+
+
+def _describe_camera_row() -> dict[str, Any]:
+    properties = _list_properties(CameraStatus) | {
+        "alerts": {"type": "string", "description": "The kinds of its alerts, separated by spaces."},
+        "latitude": {"type": ["number", "null"]},
+        "longitude": {"type": ["number", "null"]},
+    }
+    return {
+        "type": "object",
+        "properties": properties,
+        "required": [*properties],
+        "additionalProperties": _LABEL_SCHEMA,
+    }
