@@ -5,6 +5,7 @@ import math
 
 import pytest
 
+from dpsplit.device.edge_trial import Request, State, Trial
 from tests.support.virtual_fleet import Link, run_virtual_fleet
 
 
@@ -136,6 +137,44 @@ def test_cameras_recover_from_an_outage_of_their_own_link():
         assert all(camera.has_standby for camera in fleet.cameras)
 
     run_virtual_fleet(run_scenario)
+
+
+def test_cameras_recover_from_a_partition_whenever_it_ends():
+    async def run_scenario(fleet):
+        await fleet.start_districts([2] * 6, capacity=20)
+        end_times_s = [fleet.now_s + 10 + 2 * index for index in range(len(fleet.cameras))]
+        for camera, end_s in zip(fleet.cameras, end_times_s, strict=True):
+            camera.network.get_delay_s = lambda edge, time_s, end_s=end_s: math.inf if time_s < end_s else 0
+        await asyncio.sleep(42)
+        for camera, end_s in zip(fleet.cameras, end_times_s, strict=True):
+            assert camera.count_lost_frames(end_s + 7) == 0
+
+    run_virtual_fleet(run_scenario)
+
+
+def test_move_opens_one_session_and_keeps_the_standby():
+    async def run_scenario(fleet):
+        district, *_ = await fleet.start_districts([12, 1, 1, 1, 1], capacity=40)
+        standbys = [camera.link._standby for camera in district]
+        fleet.edges[0].is_stalling = True
+        await asyncio.sleep(15)
+        assert fleet.edges[0].camera_count == 0 and fleet.opened_count == len(district)
+        kept_count = sum(camera.link._standby is standby for camera, standby in zip(district, standbys, strict=True))
+        assert kept_count >= len(district) / 2 and all(camera.has_standby for camera in fleet.cameras)
+
+    run_virtual_fleet(run_scenario)
+
+
+def test_one_late_probe_does_not_end_a_requested_move():
+    trial = Trial(State.ASKED, 0)
+    for sequence, standby_time_s in enumerate([0.2] + [0.05] * 5):
+        assert not trial.is_won and not trial.is_lost
+        requests = Request(1, True, sequence), Request(2, True, sequence)
+        trial.add_probe(*requests, deadline_s=0.12, timeout_s=0.3, now_s=0)
+        for request, time_s in zip(requests, (0.05, standby_time_s), strict=True):
+            trial.record_reply(request, time_s, is_served=True)
+        trial.score_probes(0.2)
+    assert trial.is_won
 
 
 def test_stopping_edge_loses_no_frame_although_the_standby_stops_too():

@@ -4,7 +4,15 @@ import random
 
 import pytest
 
-from dpsplit.edge.move_planner import MOVE_TIMEOUT_S, RETURN_INTERVAL_S, LoadLimit, MovePlanner, Placement, WorkerLoad
+from dpsplit.edge.move_planner import (
+    MOVE_TIMEOUT_S,
+    RETURN_DELAY_S,
+    RETURN_INTERVAL_S,
+    LoadLimit,
+    MovePlanner,
+    Placement,
+    WorkerLoad,
+)
 from dpsplit.protocol.datagrams import compute_edge_key
 from dpsplit.protocol.edge_messages import EdgeListing
 
@@ -58,6 +66,15 @@ def test_guests_return_only_to_a_home_with_spare_capacity_and_not_at_once():
     target_keys = plan_moves(MovePlanner(), placements, peers, RETURN_INTERVAL_S).target_keys
     assert list(target_keys.values()) == [compute_edge_key("spare")] * 5
     assert {placements[index].home_edge for index in target_keys} == {"spare"}
+
+
+def test_no_guest_returns_soon_after_an_excess_of_its_home():
+    planner = MovePlanner()
+    placements = build_placements(*["home"] * 10)
+    plan_moves(planner, placements, [build_listing("home", excess_frame_rate=10)], 0)
+    peers = [build_listing("home", spare=100)]
+    assert not plan_moves(planner, placements, peers, RETURN_DELAY_S - 5).target_keys
+    assert len(plan_moves(planner, placements, peers, RETURN_DELAY_S).target_keys) == 10
 
 
 def test_offers_follow_the_spare_capacity():

@@ -42,6 +42,7 @@ _MAX_BACKLOG_S = 0.025
 _MAX_HOST_BACKLOG_S = 0.2
 _REPORT_INTERVAL_S = 0.5
 _PRESENCE_TIMEOUT_S = 2.0
+_SILENT_LIST_DURATION_S = 21.0  # three accountants, once timeouts have raised the client's estimate of the round trip
 _TARGET_UTILIZATION = 0.8
 _UTILIZATION_MARGIN = 0.05
 
@@ -271,6 +272,8 @@ class Camera:
 
     async def _list_edges(self, *arguments, **options):
         self._fleet.list_count += 1
+        if self.network.get_delay_s(None, self._fleet.now_s) == math.inf:
+            await asyncio.sleep(_SILENT_LIST_DURATION_S)
         raise UnavailableError("no list")
 
     async def _open_session(self, endpoint, method, request, *, timeout_s):

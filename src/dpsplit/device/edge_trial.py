@@ -26,6 +26,8 @@ _MIN_ADVANTAGE_S = 0.02
 _LOSS_SCORE = -3.0
 # The standby has lost the trial below this score.
 _MIN_SCORE = -0.5
+# The same for a move that the edge has asked for. One late reply must not keep the device there for many seconds.
+_MIN_ASKED_SCORE = _MIN_SCORE + _LOSS_SCORE
 # After a trial that moves nothing, the next one waits this long for each probe. That bounds what lateness adds.
 _HEARTBEAT_COST_S = 2.0
 _MAX_HEARTBEAT_COST_S = 8.0
@@ -89,7 +91,7 @@ class Trial:
 
     @property
     def is_lost(self) -> bool:
-        return self.score < _MIN_SCORE
+        return self.score < (_MIN_ASKED_SCORE if self.state is State.ASKED else _MIN_SCORE)
 
     @property
     def cost_s(self) -> float:

@@ -33,7 +33,8 @@ LoadedT = TypeVar("LoadedT")
 _SESSION_POLL_INTERVAL_S = 0.1
 # The timeout of one part doubles after each failure, so that a slow link gets through and a silent edge is left.
 _MIN_PART_TIMEOUT_S, _MAX_PART_TIMEOUT_S = 5, 80
-_MAX_DOWNLOAD_SPREAD_S = 60
+# A download takes an edge's control process about 2 ms, so a district of 5,000 cameras needs half of its core.
+_MAX_DOWNLOAD_SPREAD_S = 20
 _MAX_DOWNLOAD_FRACTION = 0.2  # of the round interval
 _MAX_REFUSAL_DELAY_S = 60  # between two downloads of a version that this device refuses
 

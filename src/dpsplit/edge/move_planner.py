@@ -5,7 +5,7 @@ plans fit together without an agreement. A device moves for one of two reasons:
 
 - Its worker has an excess. Devices of other districts leave first. Moves that are under way count against the excess,
   so an edge sheds that much and no more.
-- Its home edge has spare capacity again. The device itself never asks that edge.
+- Its home edge has spare capacity again, and has had no excess for some time. The device itself never asks that edge.
 
 A request is only an offer: the device probes the other edge first. journal/sessions-and-moves.md has the measurements.
 """
@@ -31,6 +31,9 @@ _MEASUREMENT_DELAY_S = 0.5
 # A device is asked to return to its home edge at most this often, and not earlier after its arrival. That
 # exceeds the time for which it refuses an edge that has failed it once.
 RETURN_INTERVAL_S = 20.0
+# No device returns to an edge within this time of an excess there. A shared host's capacity varies by more than the
+# margin between spare capacity and an excess, so the same devices would move back and forth.
+RETURN_DELAY_S = 120.0
 # Devices return at this fraction of their home edge's capacity per `_LISTING_DELAY_S`.
 _MAX_RETURN_FRACTION = 0.2
 # The length of the table from which a worker's sessions take their offers.
@@ -110,6 +113,7 @@ class MovePlanner:
         self._offered_keys: list[int] = []
         self._offered_names: set[str] = set()
         self._offers_drawn_at_s = -math.inf
+        self._excess_times_s: dict[str, float] = {}  # by peer: when it last listed an excess
         self._spare_since_s: dict[str, float] = {}  # by peer: since when it has had spare capacity during this excess
 
     def plan_moves(
@@ -128,6 +132,7 @@ class MovePlanner:
         for worker in workers:
             if worker.spare_frame_rate < 0:
                 self._shed_excess(worker, own.name, available_rates, now_s)
+        self._excess_times_s.update((peer.name, now_s) for peer in peers if peer.excess_frame_rate)
         if now_s >= self._returns_planned_at_s + _LISTING_DELAY_S:
             self._returns_planned_at_s = now_s
             self._return_devices(workers, peers, available_rates, now_s)
@@ -189,6 +194,7 @@ class MovePlanner:
         return_rates = {
             peer.name: min(available_rates[peer.name], _MAX_RETURN_FRACTION * peer.max_frame_rate) / len(peers)
             for peer in peers
+            if now_s >= self._excess_times_s.get(peer.name, -math.inf) + RETURN_DELAY_S
         }
         guests = [item for worker in workers for item in worker.placements.values() if item.home_edge in return_rates]
         for placement in sorted(guests, key=lambda item: item.asked_at_s):
