@@ -9,6 +9,7 @@ answers queries. At the end, every camera's stored count must equal what its wor
 import argparse
 import asyncio
 import contextlib
+import itertools
 import json
 import multiprocessing
 import os
@@ -16,28 +17,36 @@ import random
 import secrets
 import tempfile
 import time
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
 
 from dpsplit.administration.operator_client import Enrollment, open_operator_client
+from dpsplit.clients.feed_client import call_any_service
 from dpsplit.common.errors import UnavailableError
 from dpsplit.common.tasks import run_concurrently
+from dpsplit.configuration.endpoints import get_partition
 from dpsplit.edge.reporting.exchange import Crossing, FeedCommand, FeedOutput, Occupancy, StreamSummary
+from dpsplit.edge.reporting.layout_copy import LayoutCopy
 from dpsplit.edge.reporting.report_builder import ReportBuilder
 from dpsplit.edge.reporting.report_log import ReportLog
 from dpsplit.feed import count_records, database
 from dpsplit.feed.count_writer import CountWriter
+from dpsplit.feed.hourly.files import FileKey, list_shards
+from dpsplit.feed.hourly.writer import write_files
+from dpsplit.feed.layout_supply import MAX_BROADCAST_CAMERA_COUNT
 from dpsplit.launcher.initialization import build_deployment_table
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.monitoring.counts import fetch_counts
 from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.protocol import count_messages
+from dpsplit.protocol.camera_layout import CameraLayout, Line
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.control_room_messages import LIST_CAMERAS, QUERY_COUNTS, CamerasRequest, CountsRequest
 from dpsplit.protocol.feed_messages import LIVENESS_INTERVAL_S, StreamLiveness
 from dpsplit.protocol.identity import Role
-from dpsplit.protocol.layout_table import LayoutTable
+from dpsplit.protocol.partitions import Partition
 from dpsplit.scenes.sprites import CLASS_NAMES
 from dpsplit.simulation.feed_observer import LAYOUT
 from dpsplit.transport.runtime import Runtime
@@ -50,6 +59,9 @@ from tests.support.control_room import ControlRoom, poll_until, run_edge_feed
 
 FPS = 15
 SKEW = 0.5
+PARTITION_CAMERA_COUNT = 50_000
+BURST_INTERVAL_S = 6
+LINE_CHANGE_COUNT = 5
 MAX_CAMERA_CROSSINGS_PER_S = 10
 SESSION_DURATION_S = 60
 TAKEOVER_DURATION_S = 6
@@ -70,6 +82,8 @@ class District:
         self._layout_ids: dict[str, int] = {}
         self._second = self._first_second = 0
         self.is_counting = True
+        self.line_times: Any = None  # a queue that gets the time at which a changed line of this district arrives
+        self._own_ids, self._unannounced_ids = set(device_ids), device_ids
 
     def _find_sessions(self, second: int) -> tuple[np.ndarray, np.ndarray]:
         """Return the epoch of each camera's session, and its age in seconds."""
@@ -130,13 +144,16 @@ class District:
                         array[last_name] += 60 * FPS
 
     async def exchange(self, command: FeedCommand) -> list[bytes]:
-        self._layout_ids |= {item.device_id: item.layout_id for item in command.layouts if item.layout_id}
-        new_ids = self.device_ids if not command.layouts and not self._layout_ids else []
+        for item in command.layouts:
+            is_own = item.layout_id and item.device_id in self._own_ids
+            if is_own and self._layout_ids.setdefault(item.device_id, item.layout_id) != item.layout_id:
+                self.line_times.put(time.monotonic())
+        new_ids, self._unannounced_ids = self._unannounced_ids, []
         output, now = (
             FeedOutput(new_ids, NAMES_BY_VERSION, [], [], [], [], []),
             int(time.monotonic() + command.clock_offset_s),
         )
-        if self.is_counting and (self._first_second or self._layout_ids.keys() >= set(self.device_ids)):
+        if self.is_counting and (self._first_second or len(self._layout_ids) == len(self.device_ids)):
             self._first_second, self._second = self._first_second or now, self._second or now
             for second in range(self._second, now):  # the schedule is fixed, however late this call is
                 crossings, summaries = self.build_second(second, 2, self._layout_ids[self.device_ids[0]])
@@ -157,16 +174,15 @@ def run_edges(
     backlog_minutes: int,
     barrier: Any,
     results: Any,
+    line_times: Any,
 ) -> None:
     """The barrier is passed when the backlogs are written, and when the load ends."""
     runtimes = {name: Runtime(configuration, Role.EDGE, name) for name in districts}
-    table, empty_table, buckets = LayoutTable(), LayoutTable(), dict[int, bytes]()
-    table.set_layouts(dict.fromkeys(all_device_ids, encode_message(LAYOUT)))
-    while more_buckets := table.select_buckets(empty_table.get_digests()):
-        buckets |= more_buckets
-        empty_table.apply_buckets(more_buckets)
     for name, district in districts.items():
+        district.line_times = line_times
         if backlog_minutes:
+            device_ids = all_device_ids if len(all_device_ids) <= MAX_BROADCAST_CAMERA_COUNT else district.device_ids
+            buckets = LayoutCopy().update_layouts(dict.fromkeys(device_ids, encode_message(LAYOUT)))
             district.write_backlog(runtimes[name].data_directory, int(time.time() // 60), backlog_minutes, buckets)
 
     async def end_load() -> None:
@@ -188,7 +204,7 @@ def run_edges(
     )
 
 
-def fill_history(path: Path, device_ids: list[str]) -> None:
+def fill_history(path: Path, device_ids: list[str], partition: Partition) -> None:
     """Give the first cameras a month with every series in every minute, and all an hour with three series."""
     hour, generator = int(time.time() // 3600) - 2, np.random.default_rng(0)
     series = [count_messages.OBSERVATION_SERIES]
@@ -207,22 +223,35 @@ def fill_history(path: Path, device_ids: list[str]) -> None:
         records["peak"] = np.where(records["series"], 3, 2**60 - 1)
         return count_records.compress_records(records)
 
-    with database.open_writer(path) as connection, database.run_transaction(connection):
-        writer, class_set_id = CountWriter(connection), count_records.compute_class_set_id(NAMES_BY_VERSION[1])
-        writer.add_class_set(class_set_id, NAMES_BY_VERSION[1])
-        writer.set_current_layouts(dict.fromkeys(device_ids, SHAPE_NAMES))
-        for index, device_id in enumerate(sorted(device_ids)):
-            hours = range(hour - MONTH_HOUR_COUNT, hour) if index < MONTH_CAMERA_COUNT else ()
-            layout_id = count_records.compute_layout_id(device_id, SHAPE_NAMES)
-            rows = [(hour, layout_id, build_records(hour, series[:3]))]
-            rows += [(past_hour, layout_id, build_records(past_hour, series)) for past_hour in hours]
-            connection.executemany("INSERT INTO archived_counts VALUES (?, ?, ?)", rows)
-        for past_hour in range(hour - MONTH_HOUR_COUNT, hour + 1):
-            writer.add_coverage(past_hour, "history", 1, stored_count=1)
+    def write_hours(selected_ids: list[str], hours: range, series: list[int]) -> None:
+        """The files of hourly sums are derived too, as they would have been in the course of the month."""
+        selected_ids = list(filter(partition.has_device, selected_ids))
+        with database.open_writer(path, partition) as connection, database.run_transaction(connection):
+            writer = CountWriter(connection)
+            writer.add_class_set(class_set_id, NAMES_BY_VERSION[1])
+            writer.set_current_layouts(dict.fromkeys(selected_ids, SHAPE_NAMES))
+            for device_id in selected_ids:
+                layout_id = count_records.compute_layout_id(device_id, SHAPE_NAMES)
+                rows = [(item, layout_id, build_records(item, series)) for item in hours]
+                connection.executemany("INSERT INTO archived_counts VALUES (?, ?, ?)", rows)
+            for item in hours:
+                writer.add_coverage(item, "history", 1, stored_count=1)
+        days = range(hours[0] // 24, hours[-1] // 24 + 1)
+        write_files(
+            path.parent, partition, [FileKey(*key) for key in itertools.product(days, list_shards(partition))], hours
+        )
+
+    class_set_id = count_records.compute_class_set_id(NAMES_BY_VERSION[1])
+    write_hours(sorted(device_ids)[:MONTH_CAMERA_COUNT], range(hour - MONTH_HOUR_COUNT, hour), series)
+    write_hours(device_ids, range(hour, hour + 1), series[:3])
 
 
-def measure_cpu_s(process: psutil.Process) -> float:
-    return sum(sum(item.cpu_times()[:2]) for item in (process, *process.children()))
+def measure_cpu_s(processes: list[psutil.Process]) -> float:
+    return sum(sum(item.cpu_times()[:4]) for process in processes for item in (process, *process.children()))
+
+
+def count_written_bytes(processes: list[psutil.Process]) -> int:
+    return sum(process.io_counters().write_bytes for process in processes)
 
 
 def describe_durations(durations_s: list[float]) -> dict[str, float]:
@@ -245,9 +274,11 @@ async def measure_drain(room: ControlRoom, device_ids: list[str]) -> dict[str, A
             await asyncio.sleep(1)
 
     task = asyncio.create_task(watch_states())
+    partitions = set(map(get_partition, room.configuration.feed_services))
+    last_ids = {item: next(filter(item.has_device, reversed(device_ids))) for item in partitions}
     while True:
         with contextlib.suppress(UnavailableError):
-            await room.count_crossings(device_ids[-1])
+            await asyncio.gather(*map(room.count_crossings, last_ids.values()))
             break
     drain_s = time.monotonic() - start_s
     await poll_until(lambda: asyncio.sleep(0, ages_s or task.done()))
@@ -266,7 +297,10 @@ async def measure_queries(room: ControlRoom, device_ids: list[str], duration_s: 
 
     async def time_query(name: str, method: Any, request: Any) -> None:
         start_s = time.monotonic()
-        await room.call_method(method, request)
+        try:
+            await room.call_method(method, request)
+        except UnavailableError:
+            name = "refused"
         durations_s.setdefault(name, []).append(time.monotonic() - start_s)
 
     async with asyncio.TaskGroup() as group:
@@ -290,6 +324,38 @@ async def measure_queries(room: ControlRoom, device_ids: list[str], duration_s: 
             await asyncio.sleep(0.2)
     durations_s["all"] = [item for items in durations_s.values() for item in items]
     return {name: describe_durations(items) for name, items in durations_s.items()}
+
+
+async def measure_bursts(room: ControlRoom, device_ids: list[str], options: argparse.Namespace) -> dict[str, Any]:
+    """Query many cameras at once, with the timeout of a simulation's observer."""
+    durations_s, refusals = [], []
+
+    async def time_query(device_id: str) -> None:
+        start_s, minute = time.monotonic(), int(time.time() // 60)
+        try:
+            request = CountsRequest(list(range(minute - 12, minute + 2)), device_id)
+            await call_any_service(room.monitor, QUERY_COUNTS, request, timeout_s=3)
+        except UnavailableError as error:
+            refusals.append(error)
+        durations_s.append(time.monotonic() - start_s)
+
+    async with asyncio.TaskGroup() as group:
+        for _ in range(int(options.duration // BURST_INTERVAL_S)):
+            for device_id in device_ids[: options.burst_queries]:
+                group.create_task(time_query(device_id))
+            await asyncio.sleep(BURST_INTERVAL_S)
+    return describe_durations(durations_s) | {"refused": len(refusals)} if durations_s else {}
+
+
+async def measure_line_changes(room: ControlRoom, device_ids: list[str], line_times: Any) -> dict[str, float]:
+    """Return the times from the start of a change until its edge passes it to the workers."""
+    durations_s, layout = [], CameraLayout((Line("west", ((0.4, 1), (0.4, 0))), *LAYOUT.lines[1:]), LAYOUT.zones)
+    for device_id in random.sample(device_ids, LINE_CHANGE_COUNT):
+        start_s = time.monotonic()
+        await apply_layouts(room.operator, {device_id: layout})
+        durations_s.append(await asyncio.to_thread(line_times.get, timeout=120) - start_s)
+        await asyncio.sleep(random.random())
+    return describe_durations(durations_s)
 
 
 async def count_wrong_cameras(room: ControlRoom, expected_totals: dict[str, int], start_minute: int) -> int:
@@ -318,12 +384,17 @@ async def measure_fleet(directory: Path, options: argparse.Namespace) -> dict[st
         "feed": {"port": next(generate_free_ports())},
         "edges": build_deployment_table(edge_count=options.edges)["edges"],
     }
-    room, device_ids = ControlRoom(directory, overrides), [f"camera-{index:05}" for index in range(options.cameras)]
+    count = options.partitions or 1 << ((options.cameras - 1) // PARTITION_CAMERA_COUNT).bit_length()
+    copies = [[f"feed-{copy}-{index}" for index in range(count)] for copy in range(options.replicas)]
+    partitions = {name: f"{index}/{count}" for names in copies for index, name in enumerate(names)}
+    room = ControlRoom(directory, overrides, service_names=list(partitions), partitions=partitions)
+    device_ids = [f"camera-{index:05}" for index in range(options.cameras)]
     districts, context = (
         build_districts(device_ids, options.edges, options.crossings_per_s),
         multiprocessing.get_context("spawn"),
     )
     barrier, results, start_minute = context.Barrier(options.processes + 1), context.Queue(), int(time.time() // 60)
+    line_times = context.Queue()
     configuration, data_directory = room.configuration.model_copy(update={"feed": None}), directory / "data"
     processes = [
         context.Process(
@@ -335,6 +406,7 @@ async def measure_fleet(directory: Path, options: argparse.Namespace) -> dict[st
                 options.backlog_minutes,
                 barrier,
                 results,
+                line_times,
             ),
             daemon=True,
         )
@@ -346,6 +418,10 @@ async def measure_fleet(directory: Path, options: argparse.Namespace) -> dict[st
         first = json.loads(payload[payload.index(b"[") + 1 : payload.index(b"}") + 1])
         return payload.count(b'"track_id"'), time.time() - first["time_s"]
 
+    with ProcessPoolExecutor(options.processes, context) as executor:
+        paths = [data_directory / "feed" / name / database.FILE_NAME for name in partitions]
+        arguments = paths, [device_ids] * len(paths), map(get_partition, configuration.feed_services)
+        await asyncio.to_thread(list, executor.map(fill_history, *arguments))
     async with serve_broker(room, directory), room.run_servers():
         async with open_operator_client(room.operator) as client:
             plan = build_default_plan(room.configuration)
@@ -353,26 +429,28 @@ async def measure_fleet(directory: Path, options: argparse.Namespace) -> dict[st
         start_s = time.monotonic()
         await apply_layouts(room.operator, dict.fromkeys(device_ids, LAYOUT))
         metrics: dict[str, Any] = {"import_lines_s": round(time.monotonic() - start_s, 1)}
-        await room.kill_server()
+        for name in partitions:
+            await room.kill_server(name=name)
         await asyncio.gather(*(asyncio.to_thread(process.start) for process in processes))
-        await asyncio.to_thread(fill_history, data_directory / "feed" / "feed" / database.FILE_NAME, device_ids)
         await asyncio.to_thread(barrier.wait)
         sizes_mb = [sum(path.stat().st_size for path in item.iterdir()) / 1e6 for item in data_directory.glob("edge/*")]
         metrics["backlog_mb"] = {"all_edges": round(sum(sizes_mb)), "largest_edge": round(max(sizes_mb))}
-        await room.start_server()
-        service = psutil.Process(room.launcher.processes[Role.FEED, "feed"].process_id)
+        await asyncio.gather(*(room.start_server(name=name) for name in partitions))
+        service = [psutil.Process(room.launcher.processes[Role.FEED, name].process_id) for name in copies[0]]
         metrics["drain"] = await measure_drain(room, device_ids) | {"cpu_s": round(measure_cpu_s(service))}
         async with subscribe_to_topic(room, "dpsplit/crossings/+", decode_payload=describe_message) as (_, messages):
-            start_s, start_cpu_s, start_io = time.monotonic(), measure_cpu_s(service), service.io_counters()
-            metrics["query_s"] = await measure_queries(room, device_ids, options.duration)
+            start_s, start_cpu_s, start_io = time.monotonic(), measure_cpu_s(service), count_written_bytes(service)
+            metrics["query_s"], metrics["burst_query_s"] = await asyncio.gather(
+                measure_queries(room, device_ids, options.duration), measure_bursts(room, device_ids, options)
+            )
             elapsed_s = time.monotonic() - start_s
             metrics["published_per_s"] = round(sum(count for count, _ in messages) / elapsed_s)
             metrics["crossing_latency_s"] = describe_durations([age_s for _, age_s in messages])
         metrics["service_cores"] = round((measure_cpu_s(service) - start_cpu_s) / elapsed_s, 2)
-        metrics["service_memory_mb"] = service.memory_info().rss // 10**6
-        metrics["service_written_mb_per_s"] = round(
-            (service.io_counters().write_bytes - start_io.write_bytes) / elapsed_s / 1e6, 1
-        )
+        metrics["service_memory_mb"] = sum(process.memory_info().rss for process in service) // 10**6
+        metrics["service_written_mb_per_s"] = round((count_written_bytes(service) - start_io) / elapsed_s / 1e6, 1)
+        metrics["line_change_s"] = await measure_line_changes(room, device_ids, line_times)
+        metrics["partition_count"] = count
         metrics["load_average"] = round(os.getloadavg()[0])
         await asyncio.to_thread(barrier.wait)
         totals = {name: total for _ in processes for name, total in (await asyncio.to_thread(results.get)).items()}
@@ -393,6 +471,9 @@ def main() -> None:
     parser.add_argument("--crossings-per-s", type=float, default=21_000)
     parser.add_argument("--backlog-minutes", type=int, default=60, choices=range(61), metavar="0..60")
     parser.add_argument("--duration", type=float, default=120, help="seconds of queries")
+    parser.add_argument("--partitions", type=int, help=f"default: one per {PARTITION_CAMERA_COUNT:,} cameras")
+    parser.add_argument("--replicas", type=int, default=1, help="of each partition; the costs are those of the first")
+    parser.add_argument("--burst-queries", type=int, default=0, help=f"simultaneous ones, every {BURST_INTERVAL_S} s")
     parser.add_argument("--json", action="store_true", help="the output is always JSON")
     with tempfile.TemporaryDirectory() as directory:
         print(json.dumps(metrics := uvloop.run(measure_fleet(Path(directory), parser.parse_args()))))

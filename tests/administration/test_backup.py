@@ -331,7 +331,7 @@ async def test_invalid_backup_is_refused(deployment, backup_path, tmp_path):
         with pytest.raises(InvalidInputError, match="not a readable backup"):
             list(read_verified_pages(path, read_header(path)))
     for fields, message in [
-        ({"format_version": 3}, "format_version must be .*, got 3"),
+        ({"format_version": 4}, "format_version must be .*, got 4"),
         ({"page_count": 0}, "have the digest"),
         ({"accountant_key": ""}, "another deployment"),
         ({"started_at_s": time.time() + 3600}, "after this machine's time"),

@@ -32,7 +32,10 @@ class Edge:
         self.reports = []
         self.feed = None
         self._runtime = SimpleNamespace(
-            data_directory=directory, get_wall_time_s=lambda: self.wall_time_s, emit_event=lambda _: None
+            data_directory=directory,
+            get_wall_time_s=lambda: self.wall_time_s,
+            emit_event=lambda _: None,
+            fleet=SimpleNamespace(get_endpoints=lambda _: [SERVICE]),
         )
         monkeypatch.setattr(edge_feed, "time", SimpleNamespace(monotonic=lambda: self.monotonic_time_s))
 

@@ -10,7 +10,6 @@ from dpsplit.edge.reporting.report_log import FILE_NAME, ReportLog
 from dpsplit.edge.reporting.report_outbox import ReportOutbox
 from dpsplit.protocol.count_messages import REPORT_RETENTION_S, NumberedReport, ReadReportsRequest
 from dpsplit.protocol.feed_messages import MAX_REPORT_BYTES
-from dpsplit.protocol.layout_table import LayoutTable
 
 
 def list_reports(log, *position, can_publish=False):
@@ -75,13 +74,3 @@ def test_the_newest_frames_of_watched_cameras_fill_at_most_half_a_report():
     queue.watched_device_ids = ["camera"]
     queue.add_frame_parts(parts)
     assert queue.take_frame_parts() == parts[-MAX_REPORT_BYTES // 2**18 :] and not queue.take_frame_parts()
-
-
-def test_a_table_of_layouts_converges_to_another_in_bounded_steps():
-    service, edge, changed_ids, step_count = LayoutTable(), LayoutTable(), set(), 0
-    edge.set_layouts({"removed": b"old", "camera-1": b"old", "camera-2": bytes(500)})
-    service.set_layouts({f"camera-{index}": bytes(500) for index in range(5000)})
-    while buckets := service.select_buckets(edge.get_digests()):
-        changed_ids, step_count = changed_ids | edge.apply_buckets(buckets), step_count + 1
-    assert edge.layouts == service.layouts and changed_ids ^ service.layouts.keys() == {"removed", "camera-2"}
-    assert step_count > 3

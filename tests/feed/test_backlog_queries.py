@@ -16,6 +16,7 @@ from msgspec import structs
 from dpsplit.common.errors import UnavailableError
 from dpsplit.edge.reporting.report_log import ReportLog
 from dpsplit.edge.reporting.report_outbox import ReportOutbox
+from dpsplit.feed import database
 from dpsplit.protocol.control_room_messages import QUERY_COUNTS, CountsRequest
 from dpsplit.protocol.count_messages import NumberedReport, ReadReportsRequest
 from tests.feed.test_lost_disks import SERVICE_NAMES
@@ -77,7 +78,7 @@ def slow_down_reads(handler):
     return handle_call
 
 
-@pytest.mark.parametrize("fault", [None, "peer_down", "lost_disk", "early_report"])
+@pytest.mark.parametrize("fault", [None, "peer_down", "lost_disk", "old_disk", "early_report"])
 async def test_services_that_start_with_a_backlog_answer_for_earlier_minutes(tmp_path, fault):
     async def count_early_crossings(service):
         """Return None for a refusal."""
@@ -97,8 +98,11 @@ async def test_services_that_start_with_a_backlog_answer_for_earlier_minutes(tmp
         for name in SERVICE_NAMES:
             await room.kill_server(name=name)
         write_reports(edge_directory / "edge-0", 2, [minute - 10] * 1000 + [minute - 180] * (fault == "early_report"))
-        if fault == "lost_disk":
+        if fault in ("lost_disk", "old_disk"):
             shutil.rmtree(tmp_path / "data" / "feed" / "feed")
+        if fault == "old_disk":  # it has no count, and takes no snapshot
+            with database.open_writer(tmp_path / "data" / "feed" / "feed" / database.FILE_NAME) as connection:
+                connection.execute("UPDATE running_time SET time_s = ?", [time.time()])
         async with room.run_scripted_edge(wrap_handler=slow_down_reads, has_layout=False):
             for name in ("second",) if fault == "peer_down" else ("second", "feed"):
                 await room.start_server(name=name)
@@ -110,5 +114,7 @@ async def test_services_that_start_with_a_backlog_answer_for_earlier_minutes(tmp
                     await poll_until(lambda: count_early_crossings(second), lambda count: count is not None, 30) == 20
                 )
             if fault == "lost_disk":
+                assert await poll_until(lambda: count_early_crossings(first), lambda count: count is not None) == 20
+            if fault == "old_disk":
                 await asyncio.sleep(2)
                 assert await count_early_crossings(first) is None

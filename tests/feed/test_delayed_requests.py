@@ -17,6 +17,7 @@ from dpsplit.protocol import control_room_messages as messages
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.feed_messages import REPORT_LIVENESS, LivenessReport, StreamLiveness
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.partitions import ALL_CAMERAS
 from tests.support.control_room import poll_until
 from tests.support.feed import LAYOUT, WALK, ScriptedWorker
 
@@ -45,7 +46,7 @@ async def test_a_late_liveness_report_replaces_no_newer_state(room):
     async def send_report(age_s):
         time_s = time.time() - age_s
         stream = StreamLiveness("camera", 1, time_s, time_s, 10, 1, "clear", "", False, 1, 10)
-        report = LivenessReport(1, 0, None, [stream], [], uptime_s=100 - age_s)
+        report = LivenessReport(1, 0, [stream], [], uptime_s=100 - age_s)
         await edge.client.call_method(room.configuration.feed_services[0], REPORT_LIVENESS, report, timeout_s=30)
         return time_s
 
@@ -67,7 +68,7 @@ async def test_a_late_liveness_report_of_an_earlier_run_records_no_restart(room,
     edge, results = room.build_runtime(Role.EDGE, "edge-0"), []
     for run_id, uptime_s, _ in reports:
         await asyncio.sleep(0.05)
-        report = LivenessReport(run_id, 0, None, [], [], uptime_s=uptime_s)
+        report = LivenessReport(run_id, 0, [], [], uptime_s=uptime_s)
         try:
             await edge.client.call_method(room.configuration.feed_services[0], REPORT_LIVENESS, report, timeout_s=30)
             results.append(True)
@@ -101,7 +102,9 @@ async def test_a_service_whose_disk_hangs_is_unhealthy(monkeypatch, tmp_path):
     monkeypatch.setattr(state_thread, "_MIN_HANG_DURATION_S", 0, raising=False)
     has_started, is_released = threading.Event(), threading.Event()
     with ThreadPoolExecutor(1) as executor:
-        thread = state_thread.StateThread(SimpleNamespace(table=CameraTable({}, 0)), executor)
+        thread = state_thread.StateThread(
+            SimpleNamespace(table=CameraTable({}, 0), partition=ALL_CAMERAS, get_time_s=None), executor
+        )
         runtime = SimpleNamespace(name="feed", data_directory=tmp_path, configuration=SimpleNamespace(feed=None))
         task = asyncio.create_task(thread.run_function(lambda: (has_started.set(), is_released.wait())))
         await asyncio.to_thread(has_started.wait)

@@ -129,7 +129,7 @@ def test_restart_of_an_edge_in_an_outage_of_all_services_is_listed_once(is_answe
 
 async def test_a_service_dates_the_restart_of_an_edge_by_its_uptime(room):
     async def report_start(run_id, uptime_s):
-        report = LivenessReport(run_id, None, None, [], [], uptime_s)
+        report = LivenessReport(run_id, None, [], [], uptime_s)
         await edge.client.call_method(room.configuration.feed_services[0], REPORT_LIVENESS, report, timeout_s=30)
 
     edge, start_s = room.build_runtime(Role.EDGE, "edge-0"), time.time()

@@ -66,7 +66,7 @@ def test_service_gets_every_report_after_read_errors_of_11_minutes(tmp_path, has
         time_s = 0
         with contextlib.closing(ReportLog(tmp_path, lambda: time_s)) as log:
             log._connection.executescript("BEGIN; SELECT * FROM state")
-            log._save_grants = lambda _: None  # it cannot begin a second transaction
+            log._save_grants = lambda *_: None  # it cannot begin a second transaction
             with fail_reads(tmp_path / "reports.sqlite"):
                 for time_s in range(0, 661, 30):  # noqa: B007
                     poll_log(service, log)

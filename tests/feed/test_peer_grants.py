@@ -14,6 +14,7 @@ from dpsplit.feed.server import run_feed_service
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.protocol.count_messages import GrantRange, ReadReportsRequest
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.partitions import ALL_CAMERAS
 from dpsplit.transport.rpc_client import retry_unavailable
 from tests.edge.test_report_disk_faults import add_reports
 from tests.feed.test_crossing_events import count_events, read_granted_numbers
@@ -115,7 +116,7 @@ async def test_the_transfer_of_an_unreadable_report_publishes_its_copy_in_the_re
     service.state.has_peers = has_relay
     service.store_reports(reports := add_crossing_reports(service, 3))
     with contextlib.closing(ReportLog(tmp_path)) as log:
-        log.write_changes(reports, b"", {}, owners={(1, number): -1 for number in (1, 2, 3)})
+        log.write_changes(reports, b"", {}, owners={ALL_CAMERAS: {(1, number): -1 for number in (1, 2, 3)}})
     fail_positions(monkeypatch, {2})
     with contextlib.closing(ReportOutbox(tmp_path)) as outbox:
         await outbox.read_saved_state()

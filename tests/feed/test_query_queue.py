@@ -5,6 +5,7 @@ from types import SimpleNamespace
 from dpsplit.common.errors import UnavailableError
 from dpsplit.feed import database, server
 from dpsplit.feed.cameras import CameraTable
+from dpsplit.protocol.partitions import ALL_CAMERAS
 
 
 async def test_query_that_waited_beyond_its_timeout_is_refused_without_running(tmp_path, monkeypatch):
@@ -12,7 +13,9 @@ async def test_query_that_waited_beyond_its_timeout_is_refused_without_running(t
         pass
     clock, is_released = SimpleNamespace(monotonic=lambda: 0), threading.Event()
     monkeypatch.setattr(server, "time", clock)
-    state_thread = SimpleNamespace(state=SimpleNamespace(table=CameraTable({}, 0)))
+    state_thread = SimpleNamespace(
+        state=SimpleNamespace(table=CameraTable({}, 0), partition=ALL_CAMERAS, get_time_s=None)
+    )
     runtime = SimpleNamespace(name="feed", data_directory=tmp_path, configuration=SimpleNamespace(feed=None))
     service = server._FeedService(runtime, state_thread, None)
     slot_count = server._MAX_CONCURRENT_QUERY_COUNT

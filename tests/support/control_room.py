@@ -55,9 +55,11 @@ async def run_edge_feed(runtime, exchange, wrap_handler=lambda handler: handler)
 
 
 class ControlRoom:
-    def __init__(self, directory, overrides=None, *, service_names=("feed",)):
+    def __init__(self, directory, overrides=None, *, service_names=("feed",), partitions=None):
+        """`partitions` has the partition of each service that does not hold every camera."""
         self.directory, self._runtimes = directory, []
-        overrides = {"feed_services": list(map(build_feed_service_table, service_names))} | (overrides or {})
+        tables = [build_feed_service_table(name, (partitions or {}).get(name)) for name in service_names]
+        overrides = {"feed_services": tables} | (overrides or {})
         self.configuration = initialize_deployment(directory, build_deployment_table(edge_count=2) | overrides)
         self.launcher = Launcher(ServerProgram, [str(directory)], directory / "logs")
         self.operator, self.monitor = self.build_runtime(Role.OPERATOR), self.build_runtime(Role.MONITOR)

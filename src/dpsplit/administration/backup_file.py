@@ -1,4 +1,7 @@
-"""A backup: a ZIP archive with pages of the store and of the counts, and a header with their SHA-256 digests."""
+"""A backup: a ZIP archive with pages of the store and of the counts, and a header with their SHA-256 digests.
+
+A backup with a base leaves out the hours of counts that are unchanged in earlier files of its directory.
+"""
 
 import contextlib
 import hashlib
@@ -11,14 +14,17 @@ import msgspec
 
 from dpsplit.accountant.records import ACCOUNT_PREFIX
 from dpsplit.administration.counts import merge_count_pages, read_count_pages
+from dpsplit.clients.feed_client import group_services, map_partitions
 from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, NotFoundError, UnavailableError
 from dpsplit.common.files import open_file_atomically
 from dpsplit.coordinator.registry import VERSION_PREFIX, VersionRecord
 from dpsplit.feed.camera_setups import CAMERA_PREFIX
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.control_room_messages import TOKEN_PREFIX
-from dpsplit.protocol.count_messages import HourPage
+from dpsplit.protocol.count_messages import Coverage, HourPage
+from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import ServingVersion
+from dpsplit.protocol.partitions import Partition
 from dpsplit.store.blobs import get_blob
 from dpsplit.store.interface import (
     COMPLETE_KEY,
@@ -39,17 +45,24 @@ from dpsplit.store.records import (
 )
 from dpsplit.transport.runtime import Runtime
 
-FORMAT_VERSION = 2  # version 1 has no counts
+FORMAT_VERSION = 3  # version 1 has no counts, and version 2 neither partitions nor a base
 _HEADER_NAME = "header.json"
 _STORE_DIRECTORY = "pages"
 _COUNTS_DIRECTORY = "counts"
 _MAX_MEMBER_BYTES = 2**23
+_MAX_HEADER_BYTES = 2**27
+_OPEN_HOUR_COUNT = 2  # the last hours of a base can change while their coverage stays
 
 _logger = logging.getLogger(__name__)
 
 
 class _Versioned(msgspec.Struct, frozen=True):
     format_version: int
+
+
+class _SavedHour(msgspec.Struct, frozen=True, array_like=True):
+    coverage_digest: str
+    file_name: str  # of the backup that has its pages; "" for the header's own
 
 
 class BackupHeader(_Versioned, frozen=True):
@@ -63,12 +76,21 @@ class BackupHeader(_Versioned, frozen=True):
     count_page_count: int = 0
     counts_sha256: str = hashlib.sha256().hexdigest()
     counts_problem: str | None = None  # why the counts are incomplete
+    saved_hours: dict[str, dict[int, _SavedHour]] = {}  # by partition and hour
+    earlier_files: dict[str, str] = {}  # the `counts_sha256` of each other file that `saved_hours` names
+
+    @property
+    def has_counts(self) -> bool:
+        return bool(self.count_page_count or self.earlier_files)
 
 
-async def write_backup(runtime: Runtime, store: Store, path: Path, *, includes_counts: bool = True) -> BackupHeader:
+async def write_backup(
+    runtime: Runtime, store: Store, path: Path, *, includes_counts: bool = True, base_path: Path | None = None
+) -> BackupHeader:
     """Back up a running store. `path` appears complete and durable, or not at all."""
     if path.exists():
         raise InvalidInputError(f"{path} exists; a backup never replaces a file")
+    base = _read_base(runtime, base_path, path) if base_path else None
     started_at_s = runtime.get_wall_time_s()
     if (completion := await store.get_entry(COMPLETE_KEY)) is None:
         raise ConflictError("the store is incomplete: complete its restore first")
@@ -89,26 +111,90 @@ async def write_backup(runtime: Runtime, store: Store, path: Path, *, includes_c
         header = BackupHeader(FORMAT_VERSION, started_at_s, deployment_id, key_count, page_count, digest.hexdigest())
         if includes_counts:
             setups, _ = await store.read_page(CAMERA_PREFIX, "")
-            header = await _write_counts(runtime, archive, header, has_layouts=bool(setups))
+            header = await _write_counts(runtime, archive, header, base, has_layouts=bool(setups))
         archive.writestr(_HEADER_NAME, msgspec.json.encode(header))
     return header
 
 
+def _read_base(runtime: Runtime, base_path: Path, path: Path) -> BackupHeader:
+    """Return the base's header with the closed hours whose files still exist, and with its own file among those."""
+    header = read_header(base_path)
+    if header.deployment_id != runtime.credentials.trust.deployment_id:
+        raise InvalidInputError(f"{base_path} is a backup of another deployment")
+    if base_path.absolute().parent.resolve() != path.absolute().parent.resolve():
+        raise InvalidInputError(f"the base {base_path} must be in the directory of {path}, where a restore seeks it")
+    _verify_pages(base_path, _COUNTS_DIRECTORY, header.count_page_count, header.counts_sha256)
+    files = {base_path.name: header.counts_sha256}
+    for name, digest in header.earlier_files.items():
+        try:
+            _read_earlier_header(base_path, name, digest)
+            files[name] = digest
+        except InvalidInputError as error:
+            _logger.warning("%s; its hours are read again", error)
+    end_hour = header.started_at_s // 3600 + 1 - _OPEN_HOUR_COUNT
+    saved_hours = {
+        partition: {
+            hour: _SavedHour(item.coverage_digest, item.file_name or base_path.name)
+            for hour, item in hours.items()
+            if hour < end_hour and (item.file_name or base_path.name) in files
+        }
+        for partition, hours in header.saved_hours.items()
+    }
+    return msgspec.structs.replace(header, saved_hours=saved_hours, earlier_files=files)
+
+
+def _read_earlier_header(path: Path, name: str, counts_sha256: str) -> BackupHeader:
+    header = read_header(path.parent / name)
+    if header.counts_sha256 != counts_sha256:
+        raise InvalidInputError(f"{path.parent / name} is not the backup on which {path} is based")
+    return header
+
+
 async def _write_counts(
-    runtime: Runtime, archive: zipfile.ZipFile, header: BackupHeader, *, has_layouts: bool
+    runtime: Runtime, archive: zipfile.ZipFile, header: BackupHeader, base: BackupHeader | None, *, has_layouts: bool
 ) -> BackupHeader:
     """The accounts are worth a backup also while no feed service answers."""
-    digest, page_count, problem = hashlib.sha256(), 0, None
-    try:
-        async for page in read_count_pages(runtime, has_layouts=has_layouts):
-            archive.writestr(_get_page_name(_COUNTS_DIRECTORY, page_count), content := encode_message(page))
-            digest.update(content)
-            page_count += 1
-    except DpsplitError as error:
-        problem = str(error)
+    digest, page_count, problems = hashlib.sha256(), 0, []
+    saved_hours: dict[str, dict[int, _SavedHour]] = {}
+
+    async def write_partition(partition: Partition) -> None:
+        nonlocal page_count
+        hours = saved_hours.setdefault(str(partition), {})
+        base_hours = base.saved_hours.get(str(partition), {}) if base else {}
+
+        def is_needed(hour: int, coverage: list[Coverage]) -> bool:
+            if hour in base_hours and base_hours[hour].coverage_digest == _compute_coverage_digest(coverage):
+                hours[hour] = base_hours[hour]
+                return False
+            return True
+
+        try:
+            async for page in read_count_pages(runtime, partition, has_layouts=has_layouts, is_needed=is_needed):
+                archive.writestr(_get_page_name(_COUNTS_DIRECTORY, page_count), content := encode_message(page))
+                digest.update(content)
+                page_count += 1
+                if page.coverage:
+                    hours[page.hour] = _SavedHour(_compute_coverage_digest(page.coverage), "")
+        except DpsplitError as error:
+            problems.append(str(error))
+            saved_hours[str(partition)] = base_hours | hours
+
+    if runtime.fleet.get_endpoints(Role.FEED):
+        await map_partitions(group_services(runtime), write_partition)
+    file_names = {item.file_name for hours in saved_hours.values() for item in hours.values()}
     return msgspec.structs.replace(
-        header, count_page_count=page_count, counts_sha256=digest.hexdigest(), counts_problem=problem
+        header,
+        count_page_count=page_count,
+        counts_sha256=digest.hexdigest(),
+        counts_problem="; ".join(problems) or None,
+        saved_hours=saved_hours,
+        earlier_files={name: item for name, item in base.earlier_files.items() if name in file_names} if base else {},
     )
+
+
+def _compute_coverage_digest(coverage: list[Coverage]) -> str:
+    items = sorted((item.edge, item.run_id, item.report_count) for item in coverage)
+    return hashlib.sha256(encode_message(items)).hexdigest()[:16]
 
 
 async def _iterate_pages(store: Store) -> AsyncIterator[dict[str, Entry]]:
@@ -147,7 +233,7 @@ async def _check_serving_weights(store: Store, version: int) -> None:
 
 def read_header(path: Path) -> BackupHeader:
     with _open_archive(path) as archive:
-        content = _read_member(archive, _HEADER_NAME)
+        content = _read_member(archive, _HEADER_NAME, _MAX_HEADER_BYTES)
         format_version = msgspec.json.decode(content, type=_Versioned).format_version
         if not 1 <= format_version <= FORMAT_VERSION:
             raise InvalidInputError(f"{path}: format_version must be 1 to {FORMAT_VERSION}, got {format_version}")
@@ -164,22 +250,34 @@ def read_pages(path: Path, indexes: Iterable[int]) -> Iterator[dict[str, bytes]]
 
 
 async def restore_counts(runtime: Runtime, path: Path) -> str:
-    """Merge the backup's counts into a feed service, and return its name. No count is lowered or doubled."""
+    """Merge the backup's counts into the feed services, and return their names. No count is lowered or doubled."""
     header = read_header(path)
     if header.deployment_id != runtime.credentials.trust.deployment_id:
         raise InvalidInputError(f"{path} is a backup of another deployment")
-    if not header.count_page_count:
+    if not header.has_counts:
         cause = header.counts_problem or "nothing had been counted, or it was written with --without-counts"
         raise InvalidInputError(f"{path} holds no counts: {cause}")
     if header.counts_problem:
         _logger.warning("%s holds only a part of the counts: %s", path, header.counts_problem)
     _verify_pages(path, _COUNTS_DIRECTORY, header.count_page_count, header.counts_sha256)
+    page_counts, problems = {path: header.count_page_count}, []
+    for name, digest in header.earlier_files.items():
+        try:
+            page_count = _read_earlier_header(path, name, digest).count_page_count
+            _verify_pages(path.parent / name, _COUNTS_DIRECTORY, page_count, digest)
+            page_counts[path.parent / name] = page_count
+        except InvalidInputError as error:
+            problems.append(str(error))
 
     def read_hour_pages() -> Iterator[HourPage]:
-        for content in _read_contents(path, _COUNTS_DIRECTORY, range(header.count_page_count)):
-            yield decode_message(content, HourPage)
+        for file_path, page_count in page_counts.items():
+            for content in _read_contents(file_path, _COUNTS_DIRECTORY, range(page_count)):
+                yield decode_message(content, HourPage)
 
-    return await merge_count_pages(runtime, read_hour_pages)
+    names = await merge_count_pages(runtime, read_hour_pages)
+    if problems:
+        raise DpsplitError(f"the other counts of {path} are merged, but not those of: {'; '.join(problems)}")
+    return names
 
 
 def _verify_pages(path: Path, directory: str, page_count: int, expected_sha256: str) -> None:
@@ -196,11 +294,11 @@ def _read_contents(path: Path, directory: str, indexes: Iterable[int]) -> Iterat
             yield _read_member(archive, _get_page_name(directory, index))
 
 
-def _read_member(archive: zipfile.ZipFile, name: str) -> bytes:
+def _read_member(archive: zipfile.ZipFile, name: str, max_size_bytes: int = _MAX_MEMBER_BYTES) -> bytes:
     with archive.open(name) as file:
-        content = file.read(_MAX_MEMBER_BYTES)
-    if len(content) == _MAX_MEMBER_BYTES:
-        raise ValueError(f"{name} has {_MAX_MEMBER_BYTES} bytes or more")
+        content = file.read(max_size_bytes)
+    if len(content) == max_size_bytes:
+        raise ValueError(f"{name} has {max_size_bytes} bytes or more")
     return content
 
 

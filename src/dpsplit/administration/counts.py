@@ -6,10 +6,10 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from pathlib import Path
 from typing import Any
 
-from dpsplit.clients.feed_client import call_any_service, fetch_hour
+from dpsplit.clients.feed_client import call_any_service, fetch_hour, group_services, map_partitions
 from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.common.files import inherit_directory_owner
-from dpsplit.configuration.endpoints import LOOPBACK_HOST, Endpoint
+from dpsplit.configuration.endpoints import LOOPBACK_HOST, Endpoint, get_partition
 from dpsplit.feed import count_copies, database
 from dpsplit.feed.count_writer import CountWriter
 from dpsplit.protocol.count_messages import (
@@ -23,7 +23,10 @@ from dpsplit.protocol.count_messages import (
 )
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.method import Method
+from dpsplit.protocol.partitions import ALL_CAMERAS, Partition
 from dpsplit.transport.runtime import Runtime
+
+HourFilter = Callable[[int, list[Coverage]], bool]
 
 _PAGE_TIMEOUT_S = 30
 _FILE_READERS: dict[str, Callable[..., HourPage]] = {
@@ -32,15 +35,23 @@ _FILE_READERS: dict[str, Callable[..., HourPage]] = {
 }
 
 
-async def read_count_pages(runtime: Runtime, *, has_layouts: bool = True) -> AsyncIterator[HourPage]:
-    """Yield all counts and ended incidents of one service, or raise UnavailableError.
+async def read_count_pages(
+    runtime: Runtime,
+    partition: Partition = ALL_CAMERAS,
+    *,
+    has_layouts: bool = True,
+    is_needed: HourFilter = lambda hour, coverage: True,
+) -> AsyncIterator[HourPage]:
+    """Yield the hours that `is_needed` selects and the ended incidents of one replica, or raise UnavailableError.
 
     A stopped service's file is complete only if it has no peer. Without `has_layouts`, no file need exist yet.
     """
-    if not (endpoints := runtime.fleet.get_endpoints(Role.FEED)):
-        return
+    endpoints = group_services(runtime)[partition]
+    read_pages = functools.partial(_read_pages, partition=partition, is_needed=is_needed)
     try:
-        first_endpoint, response = await call_any_service(runtime, READ_COVERAGE, CoverageRequest())
+        first_endpoint, response = await call_any_service(
+            runtime, READ_COVERAGE, CoverageRequest(), partition=partition
+        )
     except UnavailableError as error:
         path, *peer_paths = paths = [_find_local_path(runtime, endpoint) for endpoint in endpoints]
         if error.__cause__ and not has_layouts and all(item and not item.exists() for item in paths):
@@ -52,7 +63,7 @@ async def read_count_pages(runtime: Runtime, *, has_layouts: bool = True) -> Asy
             async def read_file_page(method: Method[Any, HourPage], request: object) -> HourPage:
                 return _FILE_READERS[method.name](connection, request)
 
-            async for page in _read_pages(read_file_page, count_copies.read_coverage(connection, 0)[1]):
+            async for page in read_pages(read_file_page, count_copies.read_coverage(connection, 0)[1]):
                 yield page
         return
     problems = []
@@ -63,7 +74,7 @@ async def read_count_pages(runtime: Runtime, *, has_layouts: bool = True) -> Asy
                 response = await runtime.client.call_method(
                     endpoint, READ_COVERAGE, CoverageRequest(), timeout_s=_PAGE_TIMEOUT_S
                 )
-            async for page in _read_pages(call_service, response.items):
+            async for page in read_pages(call_service, response.items):
                 yield page
             return
         except UnavailableError as error:
@@ -71,10 +82,14 @@ async def read_count_pages(runtime: Runtime, *, has_layouts: bool = True) -> Asy
     raise UnavailableError("; ".join(problems))
 
 
-async def _read_pages(read_page: Callable[..., Awaitable[Any]], coverage: list[Coverage]) -> AsyncIterator[HourPage]:
-    for hour, items in itertools.groupby(sorted(coverage, key=lambda item: item.hour), lambda item: item.hour):
-        async for page in fetch_hour(functools.partial(read_page, READ_HOUR), hour, list(items)):
-            yield page
+async def _read_pages(
+    read_page: Callable[..., Awaitable[Any]], coverage: list[Coverage], *, partition: Partition, is_needed: HourFilter
+) -> AsyncIterator[HourPage]:
+    for hour, group in itertools.groupby(sorted(coverage, key=lambda item: item.hour), lambda item: item.hour):
+        items = list(group)
+        if is_needed(hour, items):
+            async for page in fetch_hour(functools.partial(read_page, READ_HOUR), hour, items, partition):
+                yield page
     incident_id = 0
     while (page := await read_page(READ_INCIDENTS, incident_id)).incidents:
         incident_id = page.incidents[-1].incident_id
@@ -82,9 +97,25 @@ async def _read_pages(read_page: Callable[..., Awaitable[Any]], coverage: list[C
 
 
 async def merge_count_pages(runtime: Runtime, read_pages: Callable[[], Iterable[HourPage]]) -> str:
-    """Merge the pages into the first service that takes them, and return its name. Its peers copy them from it."""
+    """Merge the pages into one replica of each partition, and return their names. Their peers copy from them."""
+    if not runtime.fleet.get_endpoints(Role.FEED):
+        raise UnavailableError("the configuration has no [[feed_services]] table")
+    groups = group_services(runtime)
+
+    async def merge_partition(partition: Partition) -> str:
+        def read_own_pages() -> Iterable[HourPage]:
+            return (page for page in read_pages() if page.partition.overlaps(partition))
+
+        return await _merge_into_replica(runtime, groups[partition], read_own_pages)
+
+    return ", ".join(await map_partitions(groups, merge_partition))
+
+
+async def _merge_into_replica(
+    runtime: Runtime, endpoints: list[Endpoint], read_pages: Callable[[], Iterable[HourPage]]
+) -> str:
     problems = []
-    for endpoint in runtime.fleet.get_endpoints(Role.FEED):
+    for endpoint in endpoints:
         try:
             try:
                 for page in read_pages():
@@ -92,20 +123,21 @@ async def merge_count_pages(runtime: Runtime, read_pages: Callable[[], Iterable[
             except UnavailableError:
                 if not (path := _find_local_path(runtime, endpoint)):
                     raise
-                _merge_into_file(path, read_pages())
+                _merge_into_file(path, get_partition(endpoint), read_pages())
         except DpsplitError as error:
             problems.append(str(error))
         else:
             return endpoint.name
-    raise UnavailableError("; ".join(problems) or "the configuration has no [[feed_services]] table")
+    raise UnavailableError("; ".join(problems))
 
 
-def _merge_into_file(path: Path, pages: Iterable[HourPage]) -> None:
-    with database.open_writer(path) as connection:
+def _merge_into_file(path: Path, partition: Partition, pages: Iterable[HourPage]) -> None:
+    with database.open_writer(path, partition) as connection:
         writer = CountWriter(connection)
         for page in pages:
+            count_copies.check_page(page)
             with database.run_transaction(connection):
-                count_copies.merge_hour(connection, writer, page)
+                count_copies.merge_hour(connection, writer, page, partition)
     inherit_directory_owner(path)
 
 

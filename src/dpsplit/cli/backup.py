@@ -20,7 +20,7 @@ from dpsplit.cli.operator import (
     run_with_client,
 )
 from dpsplit.cli.output import JsonOption, Result, format_number, print_note
-from dpsplit.common.errors import DpsplitError
+from dpsplit.common.errors import DpsplitError, InvalidInputError
 
 if TYPE_CHECKING:
     from dpsplit.administration.restore import RestoreResult
@@ -33,12 +33,22 @@ def create_backup(
     omits_counts: Annotated[
         bool, typer.Option("--without-counts", help="For a large fleet's frequent backups of its accounts and lines.")
     ] = False,
+    base_path: Annotated[
+        Path | None,
+        typer.Option(
+            "--base", metavar="FILE", help="The last backup with counts. Its unchanged hours are left out, so keep it."
+        ),
+    ] = None,
 ) -> Result:
     """Write a consistent backup of the accounts, models, lines and counts to a file."""
     from dpsplit.administration.backup_file import write_backup
     from dpsplit.transport.rpc_client import retry_unavailable
 
-    write_file = functools.partial(write_backup, runtime, path=path, includes_counts=not omits_counts)
+    if base_path and omits_counts:
+        raise InvalidInputError("--base concerns only the counts, which --without-counts leaves out")
+    write_file = functools.partial(
+        write_backup, runtime, path=path, includes_counts=not omits_counts, base_path=base_path
+    )
     header = run_with_client(runtime, lambda client: retry_unavailable(lambda: write_file(client.store)))
     size_bytes, problem = path.stat().st_size, header.counts_problem
     return Result(
@@ -47,8 +57,10 @@ def create_backup(
             "size_bytes": size_bytes,
             "key_count": header.key_count,
             "started_at_s": header.started_at_s,
+            "earlier_files": list(header.earlier_files),
         },
-        f"{path}: {header.key_count:,} keys, {size_bytes:,} bytes",
+        f"{path}: {header.key_count:,} keys, {size_bytes:,} bytes"
+        + f"; its counts also need {', '.join(header.earlier_files)}" * bool(header.earlier_files),
         note=problem and f"error: {path} holds the store, but its counts are incomplete: {problem}",
         has_failed=bool(problem),
     )
@@ -105,9 +117,9 @@ def restore_store(
         print_note(f"Repeating the operator's changes since the backup from {log_path}")
     result = _run_restore(runtime, configuration_path, lambda: restore_backup(runtime, plan), resets_data=True)
     result.print_output(as_json=as_json)
-    if plan.header.counts_problem and not plan.header.count_page_count:
+    if plan.header.counts_problem and not plan.header.has_counts:
         print_note(f"{path} holds no counts: {plan.header.counts_problem}")
-    if plan.header.count_page_count:
+    if plan.header.has_counts:
         print_note(f"Merging the counts. If this is interrupted, run `dpsplit feed restore {path}`.")
         try:
             print_note(f"The counts are merged into those of {run_calls(runtime, restore_counts(runtime, path))}.")

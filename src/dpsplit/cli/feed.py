@@ -17,11 +17,20 @@ FileArgument = Annotated[Path, typer.Argument(metavar="FILE")]
 def initialize_service(
     configuration_path: ConfigurationOption = Path(),
     name: Annotated[str | None, typer.Option(help="The name of a further service.")] = None,
+    partition_count: Annotated[
+        int | None, typer.Option("--partitions", help="Add a service for each of this many partitions: 2, 4, 8, ...")
+    ] = None,
+    partition_texts: Annotated[
+        list[str] | None, typer.Option("--partition", metavar="3/8", help="Add a service for this one; repeatable.")
+    ] = None,
+    host: Annotated[str | None, typer.Option(help="The new services' host. [default: this machine]")] = None,
+    port: Annotated[int | None, typer.Option(help="With --host, the first of their consecutive ports.")] = None,
 ) -> Result:
     """Add a feed service to a deployment: whichever of its settings and credentials are missing."""
-    from dpsplit.launcher.feed_setup import add_feed_service
+    from dpsplit.launcher.feed_setup import add_feed_service, parse_partitions
 
-    return _describe_paths(*add_feed_service(configuration_path, name))
+    partitions = parse_partitions(partition_texts or [], partition_count)
+    return _describe_paths(*add_feed_service(configuration_path, name, partitions, host=host, port=port))
 
 
 @app.command("backup")

@@ -88,6 +88,7 @@ def publish_servers(
     reason: ReasonOption = "",
 ) -> Result:
     """Tell every server and camera to use the servers of this machine's configuration."""
+    from dpsplit.administration.feed_handover import check_feed_handover
     from dpsplit.administration.statement_publisher import (
         find_unsigned_changes,
         list_configured_addresses,
@@ -108,6 +109,7 @@ def publish_servers(
         )
         changes = [f"remove {_describe_server(server)}" for server in retired_servers]
         changes += [f"add {_describe_server(server)}" for server in servers if server not in published]
+        changes += await check_feed_handover(runtime, published)
         if accepts_unverified:
             changes.append(
                 f"sign statement {fleet.statement.number} again without verifying it: it revokes "
@@ -148,4 +150,5 @@ def publish_servers(
 
 
 def _describe_server(server: "ServerAddress") -> str:
-    return f"{server.role} {server.name} at {server.host}:{server.port}"
+    partition = f" for partition {server.partition}" if server.partition.count > 1 else ""
+    return f"{server.role} {server.name} at {server.host}:{server.port}{partition}"

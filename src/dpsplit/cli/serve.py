@@ -1,6 +1,7 @@
 """`dpsplit serve`."""
 
 import logging
+import sys
 from typing import Annotated
 
 import typer
@@ -20,6 +21,14 @@ def serve_role(context: typer.Context, configuration: ConfigurationGroup, name: 
     from dpsplit.transport.runtime import Runtime
 
     role = Role(str(context.info_name).replace("-", "_"))
+    names = [item.name for item in configuration.get_endpoints(role)]
+    local_names = [item for item in names if configuration.get_credentials_directory(role, item).is_dir()]
+    if role is Role.FEED and name is None and len(local_names) > 1:
+        from dpsplit.launcher.service_group import run_service_group
+
+        configure_logging(role)
+        run_until_terminated(run_service_group([sys.executable, "-m", "dpsplit", *sys.argv[1:]], local_names))
+        return
     endpoint = configuration.get_endpoint(role, resolve_name(configuration, role, name))
     logger = logging.getLogger(__name__)
 
@@ -61,7 +70,7 @@ for _role_name, _description in {
     "coordinator": "Run training rounds, and serve model versions.",
     "aggregation-helper": "Unmask one noised sum per round.",
     "edge": "Finish detection for one district.",
-    "feed": "Store counts, and the state and alerts of every camera.",
+    "feed": "Store counts, and the state and alerts of the cameras. It runs each service whose credentials are here.",
 }.items():
     app.command(_role_name, help=_description)(serve_role)
 app.command("aggregation_helper", hidden=True)(serve_role)

@@ -315,16 +315,26 @@ async def call_any_service(
 
 
 async def fetch_hour(
-    read_page: Callable[[HourRequest], Awaitable[HourPage]], hour: int, coverage: list[Coverage]
+    read_page: Callable[[HourRequest], Awaitable[HourPage]], hour: int, coverage: list[Coverage], partition: Partition
 ) -> AsyncIterator[HourPage]:
-    """Yield one service's counts of an hour. The last page gets `coverage`, which that service had reported before."""
-    layout_id: int | None = 0
-    while layout_id is not None:
-        page = await read_page(HourRequest(hour, layout_id))
-        layout_id = page.next_layout_id
-        page.coverage = coverage if layout_id is None else []
-        if page.cameras or page.coverage:
-            yield page
+    """Yield one service's counts of an hour. The last page gets `coverage`, which that service had reported before.
+
+    Each page is read while the caller stores the previous one.
+    """
+    next_page = asyncio.ensure_future(read_page(HourRequest(hour, 0, partition)))
+    try:
+        while True:
+            page = await next_page
+            if page.next_layout_id is None:
+                page.coverage = coverage
+            else:
+                next_page = asyncio.ensure_future(read_page(HourRequest(hour, page.next_layout_id, partition)))
+            if page.cameras or page.coverage:
+                yield page
+            if page.next_layout_id is None:
+                return
+    finally:
+        next_page.cancel()
 
 
 class FeedReader:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Callable
 from typing import NoReturn
 
@@ -9,10 +10,12 @@ from dpsplit.common.errors import DpsplitError
 from dpsplit.feed.camera_setups import ACTION_PREFIX, LAYOUT_ACTION, build_time_key, restore_entries
 from dpsplit.feed.state_thread import StateThread
 from dpsplit.protocol.account_messages import OperatorAction
+from dpsplit.protocol.partitions import Partition
 from dpsplit.store.interface import Store
 from dpsplit.store.records import decode_record
 
 _POLL_INTERVAL_S = 1.0
+_PAUSE_FACTOR = 2  # during an import, the same entries are read again and again
 # An entry's key has the time at which its request began, on any service. The next start copies an entry that is later.
 _MAX_COMMIT_DELAY_S = 300
 
@@ -29,25 +32,33 @@ class ActionCopies:
         while True:
             await asyncio.sleep(_POLL_INTERVAL_S)
             if (change_count := get_change_count()) != copied_count:
+                start_s = time.monotonic()
                 with contextlib.suppress(DpsplitError):  # the store or this disk has failed, which others report
                     await self._restore_lost_actions()
                     await self._save_new_actions()
                     copied_count = change_count
+                await asyncio.sleep(_PAUSE_FACTOR * (time.monotonic() - start_s))
 
     async def _restore_lost_actions(self) -> None:
         """At the service's start, the first read of the setups does this."""
         if not all([await self._store.get_entry(key) for key in self._probe_keys]):
             state, query = self._thread.state, "SELECT key, value FROM store_entries WHERE key GLOB ? || '*'"
             copies = await self._thread.run_function(lambda: dict(state.connection.execute(query, [ACTION_PREFIX])))
-            entries = await self._store.scan_prefix(ACTION_PREFIX)
-            await restore_entries(self._store, copies, entries, self._service_name, state.get_time_s())
+            has_written = True
+            while has_written:  # a write fails if it meets another change
+                entries = await self._store.scan_prefix(ACTION_PREFIX)
+                has_written = await restore_entries(
+                    self._store, copies, entries, self._service_name, state.get_time_s()
+                )
 
     async def _save_new_actions(self) -> None:
         start_key, is_last = build_time_key(max(0, self._thread.state.get_time_s() - _MAX_COMMIT_DELAY_S)), False
         self._after_key = min(self._after_key, start_key)  # the clock may have stepped back
         while not is_last:
             entries, is_last = await self._store.read_page(ACTION_PREFIX, self._after_key)
-            if rows := [(key, entry.value) for key, entry in entries.items() if _is_layout_action(key, entry.value)]:
+            partition = self._thread.state.partition
+            rows = [(key, item.value) for key, item in entries.items() if _is_layout_action(key, item.value, partition)]
+            if rows:
                 await self._save_rows(sorted(rows, key=lambda row: entries[row[0]].revision))
             self._after_key = next(reversed(entries), self._after_key)
         self._after_key = start_key
@@ -62,7 +73,8 @@ class ActionCopies:
         self._probe_keys = {max(rows)[0], *await self._thread.run_transaction(save_rows)}
 
 
-def _is_layout_action(key: str, content: bytes) -> bool:
+def _is_layout_action(key: str, content: bytes, partition: Partition) -> bool:
     with contextlib.suppress(DpsplitError):  # a damaged entry must not return with a restore
-        return decode_record(key, content, OperatorAction).action == LAYOUT_ACTION
+        action = decode_record(key, content, OperatorAction)
+        return action.action == LAYOUT_ACTION and any(map(partition.has_device, action.changes or [""]))
     return False

@@ -9,12 +9,13 @@ from msgspec import Struct
 
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.tasks import run_concurrently, run_for_each, wait_with_timeout
-from dpsplit.configuration.endpoints import Endpoint
+from dpsplit.configuration.endpoints import Endpoint, get_partition
 from dpsplit.feed.cameras import CameraCopy
 from dpsplit.feed.state_thread import StateThread
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.messages import Name
 from dpsplit.protocol.method import Method
+from dpsplit.protocol.partitions import ALL_CAMERAS, Partition
 from dpsplit.transport.runtime import Runtime
 
 _POLL_INTERVAL_S = 1
@@ -24,6 +25,7 @@ _STATE_POLL_INTERVAL_S, _MAX_STATE_POLL_COUNT = 0.1, 70
 
 class CameraCopiesRequest(Struct, frozen=True):
     edge_names: list[Name] | None = None  # None selects all cameras
+    partition: Partition = ALL_CAMERAS
 
 
 class CameraCopiesResponse(Struct):
@@ -70,6 +72,7 @@ class CameraCopies:
     async def read_cameras(self, caller: Identity, request: CameraCopiesRequest) -> CameraCopiesResponse:
         table, now_s = self._thread.state.table, self._thread.state.get_time_s()
         copies = await self._thread.run_function(lambda: table.copy_cameras(request.edge_names, now_s))
+        copies = {device_id: item for device_id, item in copies.items() if request.partition.has_device(device_id)}
         return CameraCopiesResponse(copies, table.is_resuming(now_s))
 
     async def wait_until_current(self) -> None:
@@ -86,22 +89,28 @@ class CameraCopies:
 
     async def _follow_peer(self, peer: Endpoint) -> None:
         try:
-            while peer.name != self._runtime.name:
+            while self._is_peer(peer):
                 if self._needs_all_cameras(peer) or self.list_silent_edges():
                     await self._copy_cameras(peer)
                 await asyncio.sleep(_POLL_INTERVAL_S)
         finally:
             self._failed_peers.discard(peer.name)
 
+    def _is_peer(self, service: Endpoint) -> bool:
+        return service.name != self._runtime.name and get_partition(service).contains(self._thread.state.partition)
+
     def _needs_all_cameras(self, peer: Endpoint) -> bool:
         state = self._thread.state
         is_copied = self._copied_resumptions_s.get(peer.name) == state.table.resumed_at_s
-        return peer.name != self._runtime.name and not is_copied and state.table.is_resuming(state.get_time_s())
+        return self._is_peer(peer) and not is_copied and state.table.is_resuming(state.get_time_s())
 
     async def _copy_cameras(self, peer: Endpoint) -> None:
         """A peer that has missed time as well supplies only the cameras that are unknown here."""
         state, needs_all = self._thread.state, self._needs_all_cameras(peer)
-        table, request = state.table, CameraCopiesRequest(None if needs_all else self.list_silent_edges())
+        table, request = (
+            state.table,
+            CameraCopiesRequest(None if needs_all else self.list_silent_edges(), state.partition),
+        )
         resumed_at_s = table.resumed_at_s
         try:
             response = await self._runtime.client.call_method(peer, READ_CAMERAS, request)

@@ -22,6 +22,7 @@ ACTION_PREFIX = "feed/actions/"
 LAYOUT_ACTION = "set_lines_and_zones"
 # Each change of a camera rewrites one of a few keys, which services poll. A single key would serialise the changes.
 CHANGE_PREFIX, _CHANGE_KEY_COUNT = "feed/changes/", 64
+_MAX_HISTORY_DEVICE_COUNT = 64  # per key
 _TRANSACTION_CAMERA_COUNT = 16  # the largest layouts then fit one entry of the log
 _CONCURRENT_TRANSACTION_COUNT = 8
 
@@ -32,6 +33,59 @@ class CameraSetup(Struct):
     changed_at_s: float = 0.0  # it rises with each change, whatever the clock does
     format_version: Literal[1] = 1
     moved_at_s: float = 0.0  # when the camera last began to report the state `moved`
+
+
+class _Change(Struct, array_like=True):
+    token: bytes
+    device_ids: list[str]
+
+
+class _History(Struct):
+    """The value of a key of CHANGE_PREFIX."""
+
+    changes: list[_Change]  # its latest, oldest first
+
+
+def find_changed_devices(old_entries: Mapping[str, Entry], new_entries: Mapping[str, Entry]) -> set[str] | None:
+    """Return the devices that have changed between two reads of CHANGE_PREFIX, or None if any may have."""
+    if old_entries.keys() - new_entries.keys():
+        return None
+    device_ids = set()
+    for key, entry in new_entries.items():
+        if entry != old_entries.get(key):
+            old_changes, changes = _decode_changes(key, old_entries.get(key)), _decode_changes(key, entry)
+            tokens = [change.token for change in changes[:-1]]
+            if not old_changes or old_changes[-1].token not in tokens:  # as after a restore
+                return None
+            for change in changes[tokens.index(old_changes[-1].token) + 1 :]:
+                device_ids.update(change.device_ids)
+    return device_ids
+
+
+def _decode_changes(key: str, entry: Entry | None) -> list[_Change]:
+    """An absent key has the first change of every history. A value of an earlier release is a token."""
+    if entry is None:
+        return [_Change(b"", [])]
+    try:
+        return decode_record(key, entry.value, _History).changes
+    except DpsplitError:
+        return [_Change(entry.value, [])]
+
+
+async def _commit_change(store: Store, revisions: dict[str, int], puts: dict[str, bytes]) -> bool:
+    """Return False if a key of `revisions` has changed, or another change has taken the same key of CHANGE_PREFIX."""
+    key = f"{CHANGE_PREFIX}{secrets.randbelow(_CHANGE_KEY_COUNT)}"
+    entry = await store.get_entry(key)
+    device_ids = [item.removeprefix(CAMERA_PREFIX) for item in puts if item.startswith(CAMERA_PREFIX)]
+    changes = [*_decode_changes(key, entry), _Change(secrets.token_bytes(8), device_ids)]
+    while sum(max(1, len(change.device_ids)) for change in changes[1:]) > _MAX_HISTORY_DEVICE_COUNT:
+        del changes[0]
+    changes[0].device_ids = []  # a reader that can use the history has applied this change
+    revisions = revisions | {key: entry.revision if entry else ABSENT_REVISION}
+    return (
+        await store.commit_transaction(Transaction(revisions, puts | {key: encode_record(_History(changes))}))
+        is not None
+    )
 
 
 def build_time_key(time_s: float) -> str:
@@ -72,9 +126,7 @@ async def record_move(store: Store, device_id: str, moved_at_s: float) -> bool:
     """Set `moved_at_s` in the device's setup. Return False if a concurrent change prevented that."""
     setup, revision = await read_record(store, key := CAMERA_PREFIX + device_id, CameraSetup)
     content = encode_record(msgspec.structs.replace(setup or CameraSetup(), moved_at_s=moved_at_s))
-    return (
-        await store.commit_transaction(Transaction({key: revision}, {key: content} | _build_change_put())) is not None
-    )
+    return await _commit_change(store, {key: revision}, {key: content})
 
 
 async def change_cameras(
@@ -110,7 +162,7 @@ async def change_cameras(
             if changes:
                 puts |= build_action_put(operator, name, request.reason, changes, now_s)
         revisions = {key: revision for key, (_, revision) in zip(keys, records, strict=True)}
-        if puts and await store.commit_transaction(Transaction(revisions, puts | _build_change_put())) is None:
+        if puts and not await _commit_change(store, revisions, puts):
             return await change_group(device_ids)
         return layout_changes.keys() | alert_changes.keys()
 
@@ -132,10 +184,6 @@ def _describe_layout(layout: CameraLayout) -> dict[str, str]:
         "zones": "; ".join(zone.name for zone in layout.zones) or "none",
         "layout": msgspec.json.encode(layout).decode(),
     }
-
-
-def _build_change_put() -> dict[str, bytes]:
-    return {f"{CHANGE_PREFIX}{secrets.randbelow(_CHANGE_KEY_COUNT)}": secrets.token_bytes(16)}
 
 
 def _split_large_action(key: str, content: bytes) -> dict[str, bytes]:
@@ -175,5 +223,5 @@ async def restore_entries(
         layouts = {key.removeprefix(CAMERA_PREFIX): lost[key].layout for key in puts if lost[key].changed_at_s}
         if changes := {device_id: _describe_layout(layout) for device_id, layout in layouts.items()}:
             puts |= build_action_put(service_name, "restore_lines_and_zones", "", changes, now_s)
-        await store.commit_transaction(Transaction(revisions, puts | _build_change_put()))
+        await _commit_change(store, revisions, puts)
     return bool(lost)

@@ -27,6 +27,7 @@ from dpsplit.transport.credentials import EXPIRY_WARNING_DAYS
 
 SILENCE_TIMEOUT_S = 4 * LIVENESS_INTERVAL_S
 _SAVE_INTERVAL_S = 60
+_SAVE_STEP_CAMERA_COUNT = 2000  # per call of `update_alerts`
 _REPORT_WAIT_S = LIVENESS_INTERVAL_S + 2  # within which the edges report every camera
 _DAY_S = 86400
 _STATE_PREFIX = "state:"  # of a search word that selects exactly one state
@@ -85,7 +86,6 @@ class Camera:
     state: CameraState = "never_seen"
     first_summary_time_s: float = 0.0
     releases_per_s: float = 0.0
-    saved_at_s: float = 0.0
     is_outdated: bool = False  # a server has refused its protocol version, and no edge has reported it since
     flag_times_s: dict[AlertKind, float] = field(default_factory=dict)  # when each was last reported
     acknowledged_at_s: Mapping[AlertKind, float] = field(default_factory=dict)
@@ -101,6 +101,13 @@ class CameraTable:
         self._state_counts = collections.Counter[CameraState](never_seen=len(records))
         self._alerted_ids = {device_id for device_id, record in records.items() if record.alert_times_s}
         self.changed_ids: set[str] = set()
+        # Routine changes are stored in the order of the names, so that they share the database's pages.
+        self._unsaved_ids: set[str] = set()
+        self._due_ids: list[str] = []
+        self._saved_at_s = now_s
+        self._sorted_ids: list[str] = []
+        self._profile_words: set[str] = set()  # the profiles and software versions that accounts have had
+        self._edge_names = {record.edge for record in records.values() if record.edge}  # likewise
         self.changed_alert_ids: set[str] = set()
         self.new_move_ids = {device_id for device_id, record in records.items() if record.moved_at_s}
         self.move_intervals: dict[str, tuple[float, float]] = {}  # from each camera's move to its acknowledgement
@@ -146,13 +153,16 @@ class CameraTable:
                 flag_times_s["moved"] = camera.flag_times_s.get("moved", now_s)
             camera.flag_times_s = flag_times_s
             self._set_alerts(device_id, alert_times_s, previous_times_s=record.alert_times_s)
-            self._save_record(device_id, now_s, is_urgent=camera.record.stream_id != record.stream_id)
+            (self._unsaved_ids if record.summary_time_s else self.changed_ids).add(device_id)
+            self._edge_names.add(camera.record.edge or "")
             self._update_state(camera, now_s)
 
     def set_accounts(self, accounts: Iterable[DeviceRecord], now_s: float) -> None:
         for account in accounts:
             camera = self._get_camera(account.device_id)
             camera.account = account
+            if account.settings:
+                self._profile_words.update((account.settings.profile, account.settings.software_version))
             self._update_state(camera, now_s)
 
     def set_acknowledgements(self, times_s: Mapping[str, Mapping[AlertKind, float]]) -> None:
@@ -207,7 +217,9 @@ class CameraTable:
             or record.last_release_time_s > now_s + SILENCE_TIMEOUT_S  # the clock has stepped back
         ):
             return
-        self._save_record(stream.device_id, now_s, is_urgent=stream.stream_id != record.stream_id or stream.is_closed)
+        is_urgent = stream.is_closed or not record.summary_time_s
+        (self.changed_ids if is_urgent else self._unsaved_ids).add(stream.device_id)
+        self._edge_names.add(edge_name)
         record.stream_id, record.edge, record.summary_time_s = stream.stream_id, edge_name, stream.time_s
         if stream.last_release_time_s:
             record.last_release_time_s, record.original_release_time_s = stream.last_release_time_s, 0.0
@@ -235,8 +247,18 @@ class CameraTable:
             self.resumed_at_s = now_s
         self._updated_at_s = now_s
         is_resuming, max_expiry_s = self.is_resuming(now_s), now_s + EXPIRY_WARNING_DAYS * _DAY_S
+        self._save_due_records(now_s)
         for device_id, camera in self.cameras.items():
-            record, account, state = camera.record, camera.account, self._update_state(camera, now_s)
+            record, account = camera.record, camera.account
+            if (
+                camera.state == "offloading"
+                and now_s - SILENCE_TIMEOUT_S < record.last_release_time_s
+                and record.summary_time_s <= now_s + LIVENESS_INTERVAL_S
+                and not (camera.flag_times_s or record.alert_times_s or camera.acknowledged_at_s or record.moved_at_s)
+                and not (account and (account.certificate_expires_at_s or max_expiry_s) < max_expiry_s)
+            ):
+                continue  # nearly every camera
+            state = self._update_state(camera, now_s)
             times_s = record.alert_times_s.values()
             if is_resuming and _is_future(max(record.summary_time_s, *times_s, 0), now_s):
                 continue  # NTP may still correct this service's clock
@@ -283,13 +305,15 @@ class CameraTable:
     def list_cameras(self, request: CamerasRequest, now_s: float) -> CamerasResponse:
         if unknown_ids := [device_id for device_id in request.device_ids or () if device_id not in self.cameras]:
             raise InvalidInputError(f"device {min(unknown_ids)} is not enrolled")
-        device_ids = sorted(self.cameras if request.device_ids is None else set(request.device_ids))
+        if request.device_ids is None and len(self._sorted_ids) != len(self.cameras):
+            self._sorted_ids = sorted(self.cameras)
+        device_ids = self._sorted_ids if request.device_ids is None else sorted(set(request.device_ids))
         if request.has_alert:
             device_ids = [
                 name for name in device_ids if name in self._alerted_ids and list_alert_kinds(self.cameras[name])
             ]
         for word in _split_search(request.search):
-            device_ids = _select_matches(self.cameras, device_ids, word)
+            device_ids = self._select_matches(device_ids, word)
         offset = bisect.bisect_right(device_ids, request.after_device_id) if request.after_device_id else request.offset
         page = device_ids[offset : offset + request.limit]
         statuses = [_describe_camera(name, self.cameras[name], self.unreachable_edges, now_s) for name in page]
@@ -328,10 +352,34 @@ class CameraTable:
             start_s = min(time_s for time_s in (start_s, other_move_s, moved_at_s) if time_s > acknowledged_at_s)
             self.move_intervals[device_id] = start_s, math.inf
 
-    def _save_record(self, device_id: str, now_s: float, *, is_urgent: bool) -> None:
-        if is_urgent or abs(now_s - self.cameras[device_id].saved_at_s) > _SAVE_INTERVAL_S:
-            self.cameras[device_id].saved_at_s = now_s
-            self.changed_ids.add(device_id)
+    def _save_due_records(self, now_s: float) -> None:
+        if not self._due_ids and abs(now_s - self._saved_at_s) > _SAVE_INTERVAL_S:
+            self._due_ids = sorted(self._unsaved_ids)
+            self._unsaved_ids = set()
+            self._saved_at_s = now_s
+        self.changed_ids.update(self._due_ids[-_SAVE_STEP_CAMERA_COUNT:])
+        del self._due_ids[-_SAVE_STEP_CAMERA_COUNT:]
+
+    def _select_matches(self, device_ids: list[str], word: str) -> list[str]:
+        """A word that is some camera's whole attribute is no part of another: `edge-1` does not select `edge-12`."""
+        cameras = self.cameras
+        if word.startswith(_STATE_PREFIX):
+            state = word.removeprefix(_STATE_PREFIX)
+            return [name for name in device_ids if cameras[name].state == state]
+        states = {state for state, count in self._state_counts.items() if count}
+        alerts = self.list_alerts()
+        edge_words = {name.casefold() for name in self._edge_names}
+        known_values = states | edge_words | self._profile_words | {kind for _, kind in alerts}
+        values = {word} if word in known_values else {value for value in known_values if word in value}
+        matching_ids = {name for name, kind in alerts if kind in values}
+        if values & states:
+            matching_ids.update(name for name in device_ids if cameras[name].state in values)
+        if values & edge_words:
+            edge_names = {name for name in self._edge_names if name.casefold() in values}
+            matching_ids.update(name for name in device_ids if cameras[name].record.edge in edge_names)
+        if values & self._profile_words:
+            matching_ids.update(name for name in device_ids if _has_settings(cameras[name].account, values))
+        return [name for name in device_ids if name in matching_ids or word in name.casefold()]
 
     def _set_alerts(
         self, device_id: str, times_s: dict[AlertKind, float], *, previous_times_s: Mapping[AlertKind, float]
@@ -458,21 +506,9 @@ def _split_search(text: str) -> list[str]:
     return text.split()
 
 
-def _select_matches(cameras: Mapping[str, Camera], device_ids: list[str], word: str) -> list[str]:
-    """A word that is some camera's whole attribute is no part of another, so `edge-1` does not select `edge-12`."""
-    if word.startswith(_STATE_PREFIX):
-        return [name for name in device_ids if cameras[name].state == word.removeprefix(_STATE_PREFIX)]
-    attributes = {name: _list_attributes(camera) for name, camera in cameras.items()}
-    known_values = set[str]().union(*attributes.values())
-    matching_values = {word} if word in known_values else {value for value in known_values if word in value}
-    return [name for name in device_ids if word in name.casefold() or not matching_values.isdisjoint(attributes[name])]
-
-
-def _list_attributes(camera: Camera) -> list[str]:
-    attributes: list[str] = [camera.state, (camera.record.edge or "").casefold(), *list_alert_kinds(camera)]
-    if camera.account and camera.account.settings:
-        attributes += camera.account.settings.profile, camera.account.settings.software_version
-    return attributes
+def _has_settings(account: DeviceRecord | None, values: Collection[str]) -> bool:
+    settings = account and account.settings
+    return bool(settings and (settings.profile in values or settings.software_version in values))
 
 
 def _describe_camera(device_id: str, camera: Camera, unreachable_edges: set[str], now_s: float) -> CameraStatus:

@@ -1,7 +1,8 @@
 """Reads every edge's reports, and copies from other feed services their incidents and the counts that no edge has.
 
 A service cannot tell that its disk is old or new, so every start is the same: it answers for counts only after it
-has all that the edges and its peers hold, or has failed to reach them.
+has all that the edges and its peers hold of those hours, or has failed to reach them. Its peers are the services whose
+partitions contain its own.
 """
 
 import asyncio
@@ -20,10 +21,11 @@ from msgspec import structs
 
 from dpsplit.clients.feed_client import fetch_hour
 from dpsplit.common.errors import DpsplitError, UnavailableError
-from dpsplit.common.tasks import wait_with_timeout
-from dpsplit.configuration.endpoints import Endpoint
-from dpsplit.feed import count_copies
+from dpsplit.common.tasks import run_concurrently, wait_with_timeout
+from dpsplit.configuration.endpoints import Endpoint, get_partition
+from dpsplit.feed import count_copies, snapshots
 from dpsplit.feed.count_writer import StoredReport
+from dpsplit.feed.hour_queue import HourQueue
 from dpsplit.feed.state_thread import StateThread
 from dpsplit.protocol.count_messages import (
     READ_COVERAGE,
@@ -42,6 +44,7 @@ from dpsplit.protocol.count_messages import (
 )
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.method import Method, RequestT, ResponseT
+from dpsplit.protocol.report_partitions import select_partition
 from dpsplit.store.batching import Batcher
 from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S
 from dpsplit.transport.runtime import Runtime
@@ -61,6 +64,8 @@ _PAGE_TIMEOUT_S = 10
 _OPEN_MINUTE_DURATION_S = 75
 _MAX_PEER_POLL_AGE_S = 10
 _MAX_RELAYED_RUN_COUNT = 200
+_MAX_INLINE_HOUR_COUNT = 2  # a peer's further hours are copied beside its polls
+_ALL_HOURS = range(2**31)
 _COPY_PAUSE_FACTOR = 3  # while only a peer reaches an edge, its hour is copied again and again
 
 _logger = logging.getLogger(__name__)
@@ -95,12 +100,19 @@ class CatchUp:
         self._edges: dict[str, _ReadProgress] = {}
         self._has_server_list, self._has_started = False, False
         self._peers: dict[str, _ReadProgress] = {}
+        self._hour_queues: dict[str, HourQueue] = {}  # by peer
+        self._hour_lock = asyncio.Lock()  # so that two peers do not supply the same hour
         self._progress = asyncio.Event()
         self._batcher = Batcher(self._store_reports, _count_batch_items, max_running_count=1, max_wait_s=math.inf)
 
     @functools.cached_property
     def publisher_id(self) -> int:
         return self._thread.state.database_id ^ zlib.crc32(self._runtime.name.encode())
+
+    async def copy_snapshot(self) -> None:
+        """This must end before any server is followed."""
+        peers = filter(self._is_peer, list(self._runtime.fleet.get_endpoints(Role.FEED)))
+        await snapshots.copy_snapshot(self._runtime.client, self._thread, peers, self._thread.state.partition)
 
     def expect_servers(self, endpoints: Iterable[Endpoint]) -> None:
         """Declare servers for which `follow_server` runs, so that the start waits for them."""
@@ -116,7 +128,9 @@ class CatchUp:
         if endpoint.role is Role.EDGE:
             await self._follow_edge(endpoint)
         elif self._is_peer(endpoint):
-            await self._follow_peer(endpoint)
+            queue = self._get_hour_queue(endpoint)
+            copy_hour = functools.partial(self._copy_lacking_hour, endpoint)
+            await run_concurrently(self._follow_peer(endpoint), queue.copy_forever(copy_hour, self._signal_progress))
 
     async def recover_grants(self) -> NoReturn:
         """Publish from the relay what a peer has left, once neither that peer nor its edge confirms the grant.
@@ -164,6 +178,36 @@ class CatchUp:
         """Return whether an unreachable peer may have reports that an edge has failed to supply."""
         return any(not peer.is_reachable and peer.read_at_s < self._edge_failed_at_s for peer in self._peers.values())
 
+    async def wait_for_counts(self, start_minute: int, end_minute: int, *, is_immediate: bool = False) -> bool:
+        """Wait until a query of these minutes may be answered, and return whether a peer may have further counts.
+
+        With `is_immediate`, the caller has made sure of that before, or merges the answers of all replicas.
+        """
+        if await self._wait_for_minutes(start_minute, end_minute, is_immediate=is_immediate):
+            return True  # so that the client also asks a peer that this service does not reach
+        await (self.wait_for_start() if is_immediate else self.wait_until_current())
+        hours = range(start_minute // 60, (end_minute + 59) // 60)
+        if not is_immediate:
+            await self.wait_for_hours(hours)
+        queues = self._hour_queues.values()
+        has_queued_hours = any(item.list_hours(hours, has_failed=flag) for item in queues for flag in (False, True))
+        return has_queued_hours or self.may_lack_counts()
+
+    async def wait_for_hours(self, hours: range = _ALL_HOURS) -> None:
+        """Raise UnavailableError while a reachable peer has yet to supply some of `hours`."""
+
+        def count_hours() -> int:
+            queues = [queue for name, queue in self._hour_queues.items() if self._peers[name].is_reachable]
+            return len({hour for queue in queues for hour in queue.list_hours(hours, has_failed=False)})
+
+        if not await wait_with_timeout(self._wait_until(lambda: not count_hours()), _MAX_COPY_DELAY_S):
+            raise UnavailableError(f"the feed service is copying counts from its peer: {count_hours():,} hours remain")
+
+    def has_failed_hours(self) -> bool:
+        """Return whether a reachable peer fails to supply an hour."""
+        queues = [queue for name, queue in self._hour_queues.items() if self._peers[name].is_reachable]
+        return any(queue.list_hours(_ALL_HOURS, has_failed=True) for queue in queues)
+
     async def wait_for_start(self) -> None:
         """Raise UnavailableError unless the service has caught up since its start, or does so within some seconds."""
         if not await wait_with_timeout(self._wait_until(lambda: self._has_started), _MAX_START_WAIT_S):
@@ -194,7 +238,7 @@ class CatchUp:
         if peers and not any(server.is_reachable for server in (*edges, *peers)):
             raise UnavailableError("the feed service reaches no edge and no other service, so its counts may be old")
 
-    async def wait_for_minutes(self, start_minute: int, end_minute: int, *, is_immediate: bool) -> bool:
+    async def _wait_for_minutes(self, start_minute: int, end_minute: int, *, is_immediate: bool) -> bool:
         """Return True during a backlog that lies after these minutes, once no reachable peer has more of them.
 
         With `is_immediate`, a query waits only for the start.
@@ -277,6 +321,7 @@ class CatchUp:
                 unpublished,
                 transferred_keys,
                 gaps,
+                self._thread.state.partition,
             )
             try:
                 response = await self._runtime.client.call_method(endpoint, READ_REPORTS, request, timeout_s=timeout_s)
@@ -327,7 +372,8 @@ class CatchUp:
                 state.peer_grants.record_peer_queue(
                     response.publisher_id, response.unpublished_numbers, response.stored_numbers
                 )
-                if response.instance_id != request.instance_id:
+                is_new_instance = response.instance_id != request.instance_id
+                if is_new_instance:
                     offered, incident_id = {}, 0
                     list_hours = functools.partial(count_copies.list_last_copied_hours, state.connection)
                     for hour in await self._thread.run_function(list_hours):
@@ -335,13 +381,18 @@ class CatchUp:
                 request = CoverageRequest(response.instance_id, response.change_number)
                 offered |= {(item.hour, item.edge, item.run_id): item for item in response.items}
                 items = await self._fetch_reports(peer, list(offered.values()))
-                offered, start_s = {(item.hour, item.edge, item.run_id): item for item in items}, time.monotonic()
+                start_s = time.monotonic()
                 hours: dict[int, list[Coverage]] = {hour: [] for hour in repeat_until_s if not response.has_backlog}
                 for item in items:
                     hours.setdefault(item.hour, []).append(item)
                     if self._is_hour_open(item.hour):
                         repeat_until_s[item.hour] = start_s + _OPEN_MINUTE_DURATION_S
-                await self._copy_hours(peer, hours)
+                is_many = len(hours) > _MAX_INLINE_HOUR_COUNT
+                queued_hours = {hour: hours.pop(hour) for hour in list(hours) if is_many and hour not in repeat_until_s}
+                self._get_hour_queue(peer).add_hours(queued_hours, is_complete=is_new_instance)
+                offered = {(item.hour, item.edge, item.run_id): item for item in items if item.hour in hours}
+                for hour in sorted(hours, reverse=True):
+                    await self._copy_hour(peer, hour, hours[hour])
                 if not response.has_backlog:
                     repeat_until_s = {hour: time_s for hour, time_s in repeat_until_s.items() if time_s > start_s}
                 pause_s = min(_COPY_PAUSE_FACTOR * (time.monotonic() - start_s), _OPEN_MINUTE_DURATION_S)
@@ -391,6 +442,8 @@ class CatchUp:
             reports = []
             with contextlib.suppress(DpsplitError):  # the hours are then copied as sums
                 reports = await self._call_peer(peer, READ_RELAYED_REPORTS, numbers)
+            if get_partition(peer) != state.partition:
+                reports = await asyncio.to_thread(self._select_own_cameras, reports)
             for _, report in reports:
                 if report.publisher_id != self.publisher_id:
                     report.publisher_id = 0
@@ -403,13 +456,31 @@ class CatchUp:
                 break
         return items
 
-    async def _copy_hours(self, peer: Endpoint, hours: dict[int, list[Coverage]]) -> None:
-        if hours and not self._has_started:
-            _logger.info("copying %d hours of counts from %s", len(hours), peer.name)
+    def _select_own_cameras(self, reports: list[tuple[str, NumberedReport]]) -> list[tuple[str, NumberedReport]]:
+        """The replicas of the peer's larger partition publish these reports."""
+        partition = self._thread.state.partition
+        return [
+            (name, structs.replace(item, content=select_partition(item.content, partition), should_publish=False))
+            for name, item in reports
+        ]
+
+    def _get_hour_queue(self, peer: Endpoint) -> HourQueue:
+        self._peers.setdefault(peer.name, _ReadProgress())
+        return self._hour_queues.setdefault(peer.name, HourQueue(peer.name))
+
+    async def _copy_lacking_hour(self, peer: Endpoint, hour: int, items: list[Coverage]) -> None:
+        state = self._thread.state
+        async with self._hour_lock:
+            lacking_items = await self._thread.run_function(
+                lambda: count_copies.find_lacking_coverage(state.connection, items)
+            )
+            if lacking_items and hour >= state.get_min_hour():
+                await self._copy_hour(peer, hour, items)
+
+    async def _copy_hour(self, peer: Endpoint, hour: int, items: list[Coverage]) -> None:
         read_page = functools.partial(self._call_peer, peer, READ_HOUR, timeout_s=_PAGE_TIMEOUT_S)
-        for hour in sorted(hours, reverse=True):
-            async for page in fetch_hour(read_page, hour, hours[hour]):
-                await self.merge_hour(page)
+        async for page in fetch_hour(read_page, hour, items, self._thread.state.partition):
+            await self.merge_hour(page)
 
     async def _copy_incidents(self, peer: Endpoint, after_id: int) -> int:
         """Copy one page, so that a long list does not delay the start. Return the identifier to continue from."""
@@ -426,7 +497,8 @@ class CatchUp:
         return 3600 * (hour + 1) > self._thread.state.get_time_s() - _OPEN_MINUTE_DURATION_S
 
     def _is_peer(self, endpoint: Endpoint) -> bool:
-        return endpoint.role is Role.FEED and endpoint.name != self._runtime.name
+        is_other_service = endpoint.role is Role.FEED and endpoint.name != self._runtime.name
+        return is_other_service and get_partition(endpoint).contains(self._thread.state.partition)
 
     def _are_settled(self, servers: Collection[_ReadProgress], time_s: float) -> bool:
         return self._has_server_list and all(item.settled_at_s >= time_s or not item.is_reachable for item in servers)

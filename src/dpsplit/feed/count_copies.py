@@ -1,8 +1,13 @@
 """Hours of counts, and incidents, as pages, in which they pass to another feed service or through a backup."""
 
+import collections
+import functools
+import itertools
 import json
 import sqlite3
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+
+import numpy as np
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.feed import count_records
@@ -11,8 +16,10 @@ from dpsplit.feed.count_writer import CountWriter
 from dpsplit.feed.incidents import IncidentLog
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.count_messages import CameraHour, Coverage, HourPage, HourRequest, NumberRange, ShapeNames
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.partitions import ALL_CAMERAS, Partition
 
-_PAGE_LAYOUT_COUNT = 500
+_PAGE_LAYOUT_COUNT = 2000
 _TARGET_PAGE_BYTES = 2**22
 _HAS_UNARCHIVED_COUNTS = """
     SELECT 1 FROM recent_counts WHERE minute BETWEEN 60 * ?1 AND 60 * ?1 + 59 UNION ALL
@@ -64,44 +71,93 @@ def read_class_sets(connection: sqlite3.Connection) -> dict[int, tuple[str, ...]
 
 
 def read_hour(connection: sqlite3.Connection, request: HourRequest) -> HourPage:
+    """The only row of a layout in a closed hour is passed on as it is."""
     parameters = [request.hour, request.first_layout_id, _PAGE_LAYOUT_COUNT]
     has_unarchived_counts = connection.execute(_HAS_UNARCHIVED_COUNTS, [request.hour]).fetchone()
     selection = _SELECT_ALL_LAYOUTS if has_unarchived_counts else _SELECT_STORED_LAYOUTS
-    query = f"SELECT layout_id, device_id, names FROM layouts WHERE layout_id IN ({selection} ORDER BY 1 LIMIT ?3)"
-    layouts = {row[0]: row[1:] for row in connection.execute(query, parameters)}
-    next_layout_id = max(layouts) + 1 if len(layouts) == _PAGE_LAYOUT_COUNT else None
-    page, size_bytes = HourPage(request.hour, read_class_sets(connection), [], next_layout_id), 0
-    records = RecordReader(connection, 60 * request.hour, 60 * request.hour + 60).read_records(list(layouts))
-    for layout_id, layout_records in count_records.split_layouts(count_records.sum_records(records)):
+    query = f"""
+        SELECT json_group_array(json_array(layout_id, device_id, hex(names))) FROM layouts
+        WHERE layout_id IN ({selection} ORDER BY 1 LIMIT ?3)
+    """
+    rows = json.loads(connection.execute(query, parameters).fetchone()[0])
+    next_layout_id = max(rows)[0] + 1 if len(rows) == _PAGE_LAYOUT_COUNT else None
+    layouts = {row[0]: row[1:] for row in rows if request.partition.has_device(row[1])}
+    reader = RecordReader(connection, 60 * request.hour, 60 * request.hour + 60)
+    contents, summed_ids = {}, list(layouts)
+    if not has_unarchived_counts:
+        compressed_rows = reader.read_compressed_rows(list(layouts))
+        row_counts = collections.Counter(layout_id for layout_id, _ in compressed_rows)
+        contents = {layout_id: content for layout_id, content in compressed_rows if row_counts[layout_id] == 1}
+        count_records.check_compressed_contents(contents.values())
+        summed_ids = list(row_counts.keys() - contents.keys())
+    if summed_ids:
+        for layout_id, records in count_records.split_layouts(
+            count_records.sum_records(reader.read_records(summed_ids))
+        ):
+            contents[layout_id] = count_records.compress_records(records)
+    page = HourPage(request.hour, read_class_sets(connection), [], next_layout_id, partition=request.partition)
+    size_bytes = 0
+    for layout_id in sorted(contents):
         if size_bytes > _TARGET_PAGE_BYTES:
             page.next_layout_id = layout_id
             break
-        (device_id, names), content = layouts[layout_id], count_records.compress_records(layout_records)
-        page.cameras.append(CameraHour(layout_id, device_id, decode_message(names, ShapeNames), content))
-        size_bytes += len(content)
+        device_id, names = layouts[layout_id]
+        page.cameras.append(CameraHour(layout_id, device_id, _decode_names(names), contents[layout_id]))
+        size_bytes += len(contents[layout_id]) + len(names)
     return page
+
+
+@functools.lru_cache(maxsize=2**16)
+def _decode_names(hex_text: str) -> ShapeNames:
+    return decode_message(bytes.fromhex(hex_text), ShapeNames)
 
 
 def read_incidents(connection: sqlite3.Connection, after_id: int) -> HourPage:
     return HourPage(0, {}, [], None, incidents=IncidentLog(connection).list_ended_incidents(after_id))
 
 
-def merge_hour(connection: sqlite3.Connection, writer: CountWriter, page: HourPage) -> None:
-    """Add a page to `copied_counts`. This never lowers a count, and repeating it changes nothing."""
+def check_page(page: HourPage) -> None:
+    """Raise InvalidInputError unless the records of a page from outside the services are well formed."""
     records = count_records.decompress_records([(camera.layout_id, camera.records) for camera in page.cameras])
     count_records.check_records(records["series"], records["total"], records["peak"])
-    if (records["minute"] // 60 != page.hour).any() or set(records["class_set_id"].tolist()) - page.class_sets.keys():
+    class_set_ids = set(np.unique(records["class_set_id"]).tolist())
+    if (records["minute"] // 60 != page.hour).any() or class_set_ids - page.class_sets.keys():
         raise InvalidInputError(f"a page of hour {page.hour} has records of another hour, or of unknown classes")
+
+
+def merge_hour(
+    connection: sqlite3.Connection, writer: CountWriter, page: HourPage, partition: Partition = ALL_CAMERAS
+) -> None:
+    """Add a page's cameras of `partition` to `copied_counts`. No count falls, and a repetition changes nothing."""
     for class_set_id, class_names in page.class_sets.items():
         writer.add_class_set(class_set_id, class_names)
-    for camera in page.cameras:
+    cameras = [camera for camera in page.cameras if partition.has_device(camera.device_id)]
+    for camera in cameras:
         writer.add_layout(camera.layout_id, camera.device_id, camera.names)
-        key, content = [page.hour, camera.layout_id], camera.records
-        row = connection.execute("SELECT records FROM copied_counts WHERE hour = ? AND layout_id = ?", key).fetchone()
-        if row and row[0] != content:
-            versions = (count_records.decompress_records([(camera.layout_id, item)]) for item in (row[0], content))
-            content = count_records.compress_records(count_records.select_largest_records(*versions))
-        connection.execute("REPLACE INTO copied_counts VALUES (?, ?, ?)", [*key, content])
+    _merge_rows(connection, page.hour, cameras)
+    # The coverage of some of this service's cameras must not pass for that of all.
+    suffix = "" if page.partition.contains(partition) else f" {page.partition}"
     for item in page.coverage:
-        writer.add_coverage(page.hour, item.edge, item.run_id, copied_count=item.report_count)
-    IncidentLog(connection).merge_incidents(page.incidents)
+        writer.add_coverage(page.hour, item.edge + suffix, item.run_id, copied_count=item.report_count)
+    incidents = [item for item in page.incidents if item.role != Role.DEVICE or partition.has_device(item.name)]
+    IncidentLog(connection).merge_incidents(incidents)
+
+
+def _merge_rows(connection: sqlite3.Connection, hour: int, cameras: Sequence[CameraHour]) -> None:
+    contents = {camera.layout_id: camera.records for camera in cameras}
+    query = (
+        "SELECT layout_id, records FROM copied_counts WHERE hour = ? AND layout_id IN (SELECT value FROM json_each(?))"
+    )
+    for layout_id, old_content in connection.execute(query, [hour, json.dumps(list(contents))]).fetchall():
+        content = contents.pop(layout_id)
+        if content != old_content:
+            versions = (count_records.decompress_records([(layout_id, item)]) for item in (old_content, content))
+            contents[layout_id] = count_records.compress_records(count_records.select_largest_records(*versions))
+    offsets = itertools.accumulate(map(len, contents.values()), initial=1)
+    values = [(key, offset, len(content)) for (key, content), offset in zip(contents.items(), offsets, strict=False)]
+    # One statement, since `executemany` must acquire the interpreter lock again after each row.
+    connection.execute(
+        "REPLACE INTO copied_counts SELECT ?, json_extract(value, '$[0]'), "
+        "substr(?, json_extract(value, '$[1]'), json_extract(value, '$[2]')) FROM json_each(?)",
+        [hour, b"".join(contents.values()), json.dumps(values)],
+    )

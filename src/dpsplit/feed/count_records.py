@@ -99,6 +99,15 @@ def _decompress_content(content: bytes) -> bytes:
     return result
 
 
+def check_compressed_contents(contents: Iterable[bytes]) -> None:
+    """Raise InvalidInputError if a result of `compress_records` differs from its checksum."""
+    try:
+        for content in contents:
+            _decompress_content(content)
+    except (zlib.error, ValueError) as error:
+        raise InvalidInputError(f"malformed records of counts: {error}") from error
+
+
 def decompress_records(rows: Sequence[tuple[int, bytes]]) -> Records:
     """Return the records of rows of a layout's identifier and a result of `compress_records`."""
     try:

@@ -8,10 +8,12 @@ Uncompressed rows have a CRC-32. A damaged row is never summed or dropped: it fa
 """
 
 import binascii
+import contextlib
 import json
 import sqlite3
 import zlib
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any
 
 import numpy as np
 
@@ -28,6 +30,19 @@ _CHECKSUM_CHUNK_BYTES = 5 * 1024
 _DAMAGED_RECORDS = b"damaged"  # an archived row that cannot be decompressed
 CHECKSUM_PROBLEM = "a row of counts differs from its checksum"
 
+_PendingRecords = dict[tuple[int, int, int], Records]  # by shard, start hour and end hour
+_shared_records: dict[sqlite3.Connection, _PendingRecords] = {}
+
+
+@contextlib.contextmanager
+def share_pending_records(connection: sqlite3.Connection) -> Iterator[None]:
+    """Within the block, which must lie in one transaction, the readers of `connection` read each shard once."""
+    _shared_records[connection] = {}
+    try:
+        yield
+    finally:
+        del _shared_records[connection]
+
 
 def _is_intact(content: bytes, checksum: int | None) -> bool:
     """zlib releases the interpreter lock for a larger chunk, and a busy service returns it only after a delay."""
@@ -37,7 +52,7 @@ def _is_intact(content: bytes, checksum: int | None) -> bool:
     return checksum in (None, value)
 
 
-def _join_intact_rows(rows: Iterable[tuple[bytes, int | None]]) -> bytes:
+def join_intact_rows(rows: Iterable[tuple[bytes, int | None]]) -> bytes:
     """Like a decoder's, the error has a cause, which tells it from that of an invalid request."""
     contents = []
     for content, checksum in rows:
@@ -47,6 +62,18 @@ def _join_intact_rows(rows: Iterable[tuple[bytes, int | None]]) -> bytes:
             )
         contents.append(content)
     return b"".join(contents)
+
+
+def select_pending_rows(rows: Iterable[tuple[Any, ...]], layout_ids: np.ndarray) -> list[tuple[Any, ...]]:
+    """Return rows of `pending_counts` that have only the records of `layout_ids`."""
+    rows = list(rows)
+    records = count_records.join_records([join_intact_rows(row[3:] for row in rows)])
+    is_member, offset, results = np.isin(records["layout_id"], layout_ids), 0, []
+    for row in rows:
+        selection = slice(offset, offset + len(row[3]) // records.itemsize)
+        content, offset = records[selection].compress(is_member[selection]).tobytes(), selection.stop
+        results.append((*row[:3], content, zlib.crc32(content)))
+    return results
 
 
 class RecordReader:
@@ -60,7 +87,7 @@ class RecordReader:
             "copied_counts": _list_keys(connection, "copied_counts", "hour", start_hour, end_hour),
             "recent_counts": _list_keys(connection, "recent_counts", "minute", 60 * start_hour, 60 * end_hour),
         }
-        self._pending_records: dict[int, Records] = {}
+        self._pending_records = _shared_records.get(connection, {})
 
     def count_hours(self) -> int:
         return 1 + len({*self._keys["archived_counts"], *self._keys["copied_counts"]})
@@ -68,7 +95,7 @@ class RecordReader:
     def read_records(self, layout_ids: Sequence[int]) -> Records:
         """Return records that the caller must still sum."""
         recent_rows = self._select_rows("recent_counts", "minute", layout_ids, "checksum")
-        contents: list[bytes | memoryview] = [_join_intact_rows((content, value) for value, content in recent_rows)]
+        contents: list[bytes | memoryview] = [join_intact_rows((content, value) for value, content in recent_rows)]
         contents.append(count_records.decompress_records(self._select_rows("archived_counts", "hour", layout_ids)).data)
         for shard in {layout_id % SHARD_COUNT for layout_id in layout_ids}:
             pending = self._read_pending_records(shard)
@@ -85,6 +112,11 @@ class RecordReader:
         parts = records.compress(~is_shared), copied.compress(~is_copy_shared), merged
         return count_records.join_records(part.tobytes() for part in parts)
 
+    def read_compressed_rows(self, layout_ids: Sequence[int]) -> list[tuple[int, bytes]]:
+        """Return the layout and the content of each archived or copied row."""
+        archived_rows = self._select_rows("archived_counts", "hour", layout_ids)
+        return archived_rows + self._select_rows("copied_counts", "hour", layout_ids)
+
     def _select_rows(
         self, table: str, column: str, layout_ids: Sequence[int], result_column: str = "layout_id"
     ) -> list[tuple[int, bytes]]:
@@ -97,19 +129,22 @@ class RecordReader:
         return list(zip(json.loads(identifiers), map(binascii.a2b_hex, text.split(",")), strict=True)) if text else []
 
     def _read_pending_records(self, shard: int) -> Records:
-        if shard not in self._pending_records:
+        key = shard, self._start_hour, self._end_hour
+        if key not in self._pending_records:
             query = (
                 f"SELECT {_CHECKED_COLUMNS} FROM pending_counts WHERE shard = ? AND max_minute >= ? AND min_minute < ?"
             )
             rows = self._execute(query, [shard, 60 * self._start_hour, 60 * self._end_hour]).fetchall()
-            records = count_records.join_records([_join_intact_rows(rows)])
+            records = count_records.join_records([join_intact_rows(rows)])
             hours = records["minute"] // 60
-            self._pending_records[shard] = records.compress((hours >= self._start_hour) & (hours < self._end_hour))
-        return self._pending_records[shard]
+            self._pending_records[key] = records.compress((hours >= self._start_hour) & (hours < self._end_hour))
+        return self._pending_records[key]
 
 
 def _is_member(values: np.ndarray, members: Sequence[int]) -> np.ndarray:
     """`np.isin` without its sort: a table of low bits rejects nearly all other values."""
+    if len(members) == 1:
+        return values == members[0]
     table = np.zeros(2**20, np.bool_)
     table[np.array(members) % len(table)] = True
     is_member = table[values & len(table) - 1]

@@ -146,9 +146,10 @@ class CountWriter:
             self._execute(statement, [layout_id, device_id])
 
     def add_layout(self, layout_id: int, device_id: str, names: ShapeNames) -> None:
-        self._execute(
-            "INSERT OR IGNORE INTO layouts VALUES (?, ?, ?, 0)", [layout_id, device_id, encode_message(names)]
-        )
+        if layout_id not in self._device_ids:
+            statement = "INSERT OR IGNORE INTO layouts VALUES (?, ?, ?, 0)"
+            self._execute(statement, [layout_id, device_id, encode_message(names)])
+            self._device_ids[layout_id] = device_id
 
     def add_class_set(self, class_set_id: int, class_names: tuple[str, ...]) -> None:
         self._execute("INSERT OR IGNORE INTO class_sets VALUES (?, ?)", [class_set_id, encode_message(class_names)])
@@ -158,7 +159,6 @@ class CountWriter:
         if camera not in self._cameras:
             device_id, names = decode_camera(camera)
             self.add_layout(layout_id := count_records.compute_layout_id(device_id, names), device_id, names)
-            self._device_ids[layout_id] = device_id
             device_key = count_records.compute_layout_id(device_id, ShapeNames((), ()))
             self._cameras[camera] = _CAMERA_STRUCT.pack(layout_id, self._claims.get_device_index(device_key))
         return self._cameras[camera]

@@ -11,6 +11,7 @@ from pathlib import Path
 from dpsplit.common import files, sqlite_files
 from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.feed import migration
+from dpsplit.protocol.partitions import ALL_CAMERAS, Partition
 
 FILE_NAME = "feed.sqlite"
 FORMAT_VERSION = 3
@@ -90,6 +91,8 @@ _OPTIONAL_SCHEMA = f"""
         first_incarnation INTEGER, first_sequence INTEGER, minute INTEGER, claims BLOB NOT NULL
     );
     CREATE INDEX IF NOT EXISTS evicted_claims_by_device ON evicted_claims (device_key, last_incarnation, last_sequence);
+    -- snapshots.py describes this table.
+    CREATE TABLE IF NOT EXISTS partial_snapshot (peer_name TEXT);
     -- peer_grants.py describes this table.
     CREATE TABLE IF NOT EXISTS peer_grants (
         publisher_id INTEGER, run_id INTEGER, first_number INTEGER, last_number INTEGER
@@ -103,6 +106,7 @@ _OPTIONAL_SCHEMA = f"""
     -- The hours that have received late reports, each with the retention time of its latest one.
     CREATE TABLE IF NOT EXISTS late_hours (hour INTEGER PRIMARY KEY, time_s REAL);
 """
+_PARTITION_SCHEMA = "CREATE TABLE IF NOT EXISTS stored_partition AS SELECT '{}' AS text;"
 _WRITER_SETTINGS = "PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 8192;"
 
 _connect = functools.partial(sqlite_files.connect_file, application_id=_APPLICATION_ID, max_version=FORMAT_VERSION)
@@ -124,7 +128,7 @@ def open_reader(path: Path) -> Iterator[sqlite3.Connection]:
 
 
 @contextlib.contextmanager
-def open_writer(path: Path) -> Iterator[sqlite3.Connection]:
+def open_writer(path: Path, partition: Partition = ALL_CAMERAS) -> Iterator[sqlite3.Connection]:
     """Yield the only writing connection, after creating a missing database or upgrading an old one."""
     sqlite_files.require_sqlite((3, 35), "the feed service", needs_json=True)
     files.create_service_directory(path.parent)
@@ -137,7 +141,7 @@ def open_writer(path: Path) -> Iterator[sqlite3.Connection]:
                 connection.executescript(_WRITER_SETTINGS)
                 if not format_version:
                     _logger.info("creating %s; it receives the counts that the edges and other services hold", path)
-                    connection.executescript(f"BEGIN; {_SCHEMA} COMMIT;")
+                    connection.executescript(f"BEGIN; {_SCHEMA} {_PARTITION_SCHEMA.format(partition)} COMMIT;")
                 elif format_version == 2:
                     connection.executescript(
                         f"BEGIN; {_UPGRADE_VERSION_2} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
@@ -146,7 +150,13 @@ def open_writer(path: Path) -> Iterator[sqlite3.Connection]:
                     with connection:
                         connection.executescript(f"BEGIN; {migration.SET_ASIDE_TABLES} {_SCHEMA}")
                         migration.convert_tables(connection)
-                connection.executescript(f"BEGIN; {_OPTIONAL_SCHEMA} COMMIT;")
+                connection.executescript(f"BEGIN; {_OPTIONAL_SCHEMA} {_PARTITION_SCHEMA.format(ALL_CAMERAS)} COMMIT;")
+                (stored_partition,) = connection.execute("SELECT text FROM stored_partition").fetchone()
+            if stored_partition != str(partition):
+                raise InvalidInputError(
+                    f'{path} holds partition "{stored_partition}", but the service has partition = "{partition}"; '
+                    "a service keeps its partition, so add one with another name (docs/control-room.md)"
+                )
             yield connection
 
 

@@ -21,7 +21,7 @@ from dpsplit.clients.device_list import fetch_device_records
 from dpsplit.common.errors import DpsplitError, InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently, run_with_shutdown, wait_with_timeout
-from dpsplit.configuration.endpoints import FeedServiceEndpoint
+from dpsplit.configuration.endpoints import FeedServiceEndpoint, get_partition
 from dpsplit.feed import camera_setups, count_copies, count_queries, count_tables, database, group_queries, operators
 from dpsplit.feed.api_tokens import check_api_token
 from dpsplit.feed.camera_copies import READ_CAMERAS, CameraCopies
@@ -38,9 +38,11 @@ from dpsplit.feed.label_copy import LabelCopy
 from dpsplit.feed.live_frames import LiveFrames
 from dpsplit.feed.liveness_order import LivenessOrder
 from dpsplit.feed.metrics import FleetCollector
+from dpsplit.feed.query_batches import QueryBatches, WaitingQuery
 from dpsplit.feed.report_queue import ReportQueue
 from dpsplit.feed.server_watch import watch_servers
 from dpsplit.feed.setup_follower import SetupFollower
+from dpsplit.feed.snapshots import READ_SNAPSHOT, SnapshotPage, SnapshotReaders, SnapshotRequest
 from dpsplit.feed.state import FeedState, read_run_numbers
 from dpsplit.feed.state_thread import StateThread
 from dpsplit.protocol import control_room_messages as messages
@@ -58,6 +60,7 @@ from dpsplit.protocol.feed_messages import (
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.labels import READ_LABELS
 from dpsplit.protocol.messages import Empty
+from dpsplit.protocol.partitions import Partition
 from dpsplit.protocol.sum_messages import SumsRequest, SumsResponse
 from dpsplit.store.client import connect_store
 from dpsplit.store.interface import Store
@@ -72,7 +75,7 @@ _MAX_CONCURRENT_QUERY_COUNT = 2
 _MAX_QUERY_WAIT_S = 2
 _MAX_SETUP_WAIT_S = 2
 _MAX_LINK_OUTAGE_S = 10
-_MAX_REPORT_DELAY_S = 1
+_MAX_LAYOUTS_AGE_S = 2e9  # that of a copy whose time is unknown
 _MAX_LINK_PROBLEM_COUNT, _MAX_LINK_ERROR_LENGTH = 64, 300  # so that they fit into a health response
 # SQLite releases the interpreter lock for each row, and the default interval of 5 ms would then stall the state thread.
 _THREAD_SWITCH_INTERVAL_S = 0.0005
@@ -87,12 +90,13 @@ _logger = logging.getLogger(__name__)
 async def run_feed_service(runtime: Runtime) -> None:
     endpoint = runtime.endpoint
     assert isinstance(endpoint, FeedServiceEndpoint)
+    partition = get_partition(endpoint)
     sys.setswitchinterval(_THREAD_SWITCH_INTERVAL_S)
     gc.set_threshold(_GC_THRESHOLD_OBJECT_COUNT)
     with contextlib.ExitStack() as stack:
         stack.enter_context(database.reserve_start_space(runtime.data_directory))
-        connection = stack.enter_context(database.open_writer(runtime.data_directory / database.FILE_NAME))
-        state = FeedState(connection, endpoint.retention_days, runtime.get_wall_time_s)
+        connection = stack.enter_context(database.open_writer(runtime.data_directory / database.FILE_NAME, partition))
+        state = FeedState(connection, endpoint.retention_days, runtime.get_wall_time_s, partition)
         thread = StateThread(state, stack.enter_context(ThreadPoolExecutor(1)))
         async with connect_store(runtime) as store:
             await _FeedService(runtime, thread, store).serve_forever()
@@ -111,6 +115,7 @@ class _FeedService:
             runtime, thread, is_publisher_ready=self._publisher.is_ready, on_stored=self._handle_report
         )
         self._camera_copies = CameraCopies(runtime, thread, self._catch_up.list_edge_names)
+        self._snapshots = SnapshotReaders(runtime.data_directory / database.FILE_NAME, self._state.get_time_s)
         self._damage_problem = ""
         # For how long accountants have read the store since this service's read number `_setup_read_count`.
         self._store_outage_s, self._setup_read_count = 0.0, 0
@@ -123,6 +128,7 @@ class _FeedService:
         self._current_edge_names: set[str] = set()  # the edges for which `_moved_ids` is complete
         self._edge_run_ids: dict[str, int] = {}
         self._liveness_orders = collections.defaultdict[str, LivenessOrder](LivenessOrder)  # by edge
+        self._query_batches = QueryBatches()
         self._query_slots = asyncio.Semaphore(_MAX_CONCURRENT_QUERY_COUNT)
         self._registry, self._collector = prometheus_client.CollectorRegistry(), FleetCollector()
         self._registry.register(self._collector)
@@ -143,9 +149,10 @@ class _FeedService:
             feed_messages.REPORT_LIVENESS: self._report_liveness,
             feed_messages.READ_FRAMES: self._read_frames,
             count_messages.READ_COVERAGE: self._read_coverage,
-            count_messages.READ_HOUR: lambda _, request: read(count_copies.read_hour, request),
+            count_messages.READ_HOUR: self._read_hour,
             count_messages.READ_INCIDENTS: lambda _, after_id: read(count_copies.read_incidents, after_id),
             count_messages.READ_RELAYED_REPORTS: lambda _, numbers: read(self._read_relayed_reports, numbers),
+            READ_SNAPSHOT: self._read_snapshot,
             READ_CAMERAS: self._camera_copies.read_cameras,
             count_messages.MERGE_HOUR: self._merge_hour,
             messages.QUERY_COUNTS: self._query_counts,
@@ -200,6 +207,9 @@ class _FeedService:
                 "sign-ins fail; check its link to the store"
             )
         await self._catch_up.wait_for_start()
+        await self._catch_up.wait_for_hours()
+        if self._catch_up.has_failed_hours():
+            raise UnavailableError("a peer fails to supply some hours of counts, which this service lacks")
 
     def _check_links(self) -> None:
         """Only an edge that reports is known to be running. `dpsplit status` decides for the others."""
@@ -242,20 +252,30 @@ class _FeedService:
                     )
                 )
                 self._edge_run_ids[caller.name] = report.run_id
-        digests = report.layout_digests
-        buckets = None
-        age_s = self._setups.compute_age_s(is_clock_skewed=self._edge_offsets.is_own_clock_skewed)
-        is_newer = report.layouts_age_s > 0 and age_s < report.layouts_age_s + _MAX_REPORT_DELAY_S
-        if digests and (self._setups.is_current or is_newer):
-            buckets = self._setups.layouts.select_buckets(digests)
         watched_ids = self._live_frames.list_watched_devices(caller.name)
         has_all_moves = caller.name in self._current_edge_names
         moved_ids = self._moved_ids.get(caller.name, [])
-        response = LivenessResponse(self._state.get_time_s(), buckets, watched_ids, moved_ids, has_all_moves)
+        response = LivenessResponse(self._state.get_time_s(), None, watched_ids, moved_ids, has_all_moves)
         response.edge_offsets_s = self._edge_offsets.list_offsets_s(excluded_name=caller.name)
-        if buckets is not None and not self._setups.is_current:
-            response.layouts_age_s = age_s
+        self._supply_layouts(caller.name, report, response)
         return response
+
+    def _supply_layouts(self, edge_name: str, report: LivenessReport, response: LivenessResponse) -> None:
+        supply = self._setups.supply
+        if not supply.is_loaded:
+            return
+        if report.subscription_id and report.subscription_id == supply.get_subscription_id(edge_name):
+            supply.record_checksums(edge_name, report.layout_checksums)
+            if report.needs_layouts:
+                response.layouts = supply.select_due_layouts(
+                    edge_name, report.layout_checksums, has_stated_all=not report.has_more_checksums
+                )
+        else:
+            supply.start_subscription(edge_name)
+        response.subscription_id = supply.get_subscription_id(edge_name)
+        if not self._setups.is_current:
+            age_s = self._setups.compute_age_s(is_clock_skewed=self._edge_offsets.is_own_clock_skewed)
+            response.layouts_age_s = min(age_s, _MAX_LAYOUTS_AGE_S)
 
     def _handle_report(self, edge_name: str, stored: StoredReport) -> None:
         if not (count := len(stored.report.crossings)):
@@ -272,6 +292,7 @@ class _FeedService:
         """A peer gets whatever is here, since two services may start together. A backup waits as a query does."""
         if caller.role is not Role.FEED:
             await self._catch_up.wait_until_current()
+            await self._catch_up.wait_for_hours()
         change_number = request.change_number if request.instance_id == self._instance_id else 0
         has_backlog = self._catch_up.has_backlog()
         publisher_id = self._catch_up.get_started_publisher_id()
@@ -296,8 +317,25 @@ class _FeedService:
         return reports
 
     async def _merge_hour(self, caller: Identity, page: HourPage) -> Empty:
+        await asyncio.to_thread(count_copies.check_page, page)
         await self._catch_up.merge_hour(page)
         return Empty()
+
+    async def _read_hour(self, caller: Identity, request: count_messages.HourRequest) -> HourPage:
+        self._require_partition(request.partition)
+        return await self._run_query(count_copies.read_hour, request)
+
+    async def _read_snapshot(self, caller: Identity, request: SnapshotRequest) -> SnapshotPage:
+        self._require_partition(request.partition)
+        reader = self._snapshots.open_reader(request)
+        page = await self._run_reader(lambda: next(reader))
+        if page.cursor:
+            self._snapshots.keep_reader(page.cursor, reader)
+        return page
+
+    def _require_partition(self, partition: Partition) -> None:
+        if not self._state.partition.contains(partition):
+            raise UnavailableError(f"{self._runtime.name} holds partition {self._state.partition}, not {partition}")
 
     async def _read_frames(self, caller: Identity, request: ReadFramesRequest) -> ReadFramesResponse:
         if caller.role is Role.DEVICE and caller.name != request.device_id:
@@ -319,14 +357,11 @@ class _FeedService:
         self, query: Callable[..., CountsT], request: messages.CountsRequest | SumsRequest, *, is_immediate: bool
     ) -> CountsT:
         minutes = request.boundaries[0], request.boundaries[-1]
-        if await self._catch_up.wait_for_minutes(*minutes, is_immediate=is_immediate):
-            may_be_outdated = True  # so that the client also asks a peer that this service does not reach
-        else:
-            await (self._catch_up.wait_for_start() if is_immediate else self._catch_up.wait_until_current())
-            may_be_outdated = self._catch_up.may_lack_counts()
+        may_be_outdated = await self._catch_up.wait_for_counts(*minutes, is_immediate=is_immediate)
         may_be_outdated |= self._hourly.may_lack_hours(minutes[0])
         response = await self._read_database(
-            lambda reader: self._hourly.repeat_read(lambda: query(reader, request, self._hourly.directory))
+            lambda reader: self._hourly.repeat_read(lambda: query(reader, request, self._hourly.directory)),
+            can_batch=isinstance(request, messages.CountsRequest) and request.device_id is not None,
         )
         response.may_be_outdated = may_be_outdated or self._hourly.may_lack_hours(minutes[0])
         return response
@@ -364,24 +399,33 @@ class _FeedService:
             await self._setups.read_setups()
         return changed_ids
 
-    async def _read_database(self, query: Callable[..., ResultT], *arguments: object) -> ResultT:
+    async def _read_database(
+        self, query: Callable[..., ResultT], *arguments: object, can_batch: bool = False
+    ) -> ResultT:
         """Return `query(connection, *arguments)`, from a snapshot of the durable data."""
         timeout_at_s = time.monotonic() + _MAX_QUERY_WAIT_S
-        async with self._query_slots:
-            if time.monotonic() > timeout_at_s:  # abandoned queries must not delay those that replace them
-                raise UnavailableError(f"the feed service is busy: a query waited for over {_MAX_QUERY_WAIT_S} s")
-            return await self._run_query(query, *arguments)
+        waiting = WaitingQuery(lambda reader: query(reader, *arguments))
+        with self._query_batches.offer_query(waiting) if can_batch else contextlib.nullcontext():
+            async with self._query_slots:
+                if waiting.result is not None:
+                    return waiting.result
+                if time.monotonic() > timeout_at_s:  # abandoned queries must not delay those that replace them
+                    raise UnavailableError(f"the feed service is busy: a query waited for over {_MAX_QUERY_WAIT_S} s")
+                return await self._run_query(self._query_batches.build_batch(waiting) if can_batch else waiting.run)
 
     async def _run_query(self, query: Callable[..., ResultT], *arguments: object) -> ResultT:
-        """Damaged data is this service's fault, so it raises UnavailableError, on which callers turn to another."""
         path = self._runtime.data_directory / database.FILE_NAME
 
         def run_query() -> ResultT:
             with database.open_reader(path) as reader:
                 return query(reader, *arguments)
 
+        return await self._run_reader(run_query)
+
+    async def _run_reader(self, read: Callable[[], ResultT]) -> ResultT:
+        """Damaged data is this service's fault, so it raises UnavailableError, on which callers turn to another."""
         try:
-            return await asyncio.to_thread(run_query)
+            return await asyncio.to_thread(read)
         except InvalidInputError as error:
             if not error.__cause__:  # no decoder has failed, so the request is invalid
                 raise
@@ -397,17 +441,23 @@ class _FeedService:
 
     async def _require_devices(self, device_ids: Collection[str]) -> None:
         """Raise InvalidInputError unless all are enrolled, which may have happened since the accounts were read."""
+        for device_id in itertools.filterfalse(self._state.partition.has_device, device_ids):
+            raise UnavailableError(
+                f"{device_id} is not in partition {self._state.partition} of {self._runtime.name}; "
+                "the caller's [[feed_services]] tables differ from the service's"
+            )
         if unknown_ids := [device_id for device_id in device_ids if device_id not in self._table.cameras]:
             await self._read_accounts(unknown_ids)
 
     async def _read_accounts(self, device_ids: list[str] | None) -> None:
         accounts = await fetch_device_records(self._runtime, device_ids)
+        accounts = [account for account in accounts if self._state.partition.has_device(account.device_id)]
         await self._thread.run_function(lambda: self._table.set_accounts(accounts, self._state.get_time_s()))
 
     async def _follow_accounts(self) -> NoReturn:
         """A small fleet's accounts are read every second, and a large one's less often."""
         while True:
-            interval_s = 1 + len(self._table.cameras) / _ACCOUNT_READS_PER_S
+            interval_s = 1 + len(self._table.cameras) * self._state.partition.count / _ACCOUNT_READS_PER_S
             try:
                 await self._read_accounts(None)
                 self._table.accounts_problem = None

@@ -45,6 +45,7 @@ async def watch_servers(runtime: Runtime, thread: StateThread, catch_up: CatchUp
 
     with contextlib.suppress(UnavailableError):  # the statement may name further edges and services
         await fleet.wait_until_current()
+    await catch_up.copy_snapshot()
     async with asyncio.TaskGroup() as group:
         while True:
             endpoints = [endpoint for role in roles for endpoint in fleet.get_endpoints(role)]
@@ -78,7 +79,8 @@ async def _watch_server(
                 outdated_ids and poll_index % _OUTDATED_POLL_COUNT == 0
             ):
                 listed_ids = set(await runtime.client.call_method(endpoint, LIST_OUTDATED_DEVICES, Empty()))
-                await thread.run_function(functools.partial(table.mark_outdated, listed_ids - outdated_ids))
+                new_ids = filter(thread.state.partition.has_device, listed_ids - outdated_ids)
+                await thread.run_function(functools.partial(table.mark_outdated, new_ids))
                 outdated_ids = listed_ids
         except DpsplitError:
             failure_count += 1

@@ -1,6 +1,7 @@
 """Passes the store's camera setups on to the alerts, the edges and the queries.
 
-The service keeps a copy of each setup, and writes it back if a restore returns the store to an older one.
+It reads only the setups that have changed, or all if the store's history of changes no longer reaches back far enough.
+The service keeps a copy of its partition's setups, and writes one back if a restore returns the store to an older one.
 """
 
 import asyncio
@@ -13,16 +14,23 @@ from typing import NoReturn
 from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.feed.action_copies import ActionCopies
-from dpsplit.feed.camera_setups import CAMERA_PREFIX, CHANGE_PREFIX, CameraSetup, record_move, restore_entries
+from dpsplit.feed.camera_setups import (
+    CAMERA_PREFIX,
+    CHANGE_PREFIX,
+    CameraSetup,
+    find_changed_devices,
+    record_move,
+    restore_entries,
+)
+from dpsplit.feed.layout_supply import LayoutSupply
 from dpsplit.feed.state_thread import StateThread
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.count_messages import get_shape_names
-from dpsplit.protocol.layout_table import LayoutTable
 from dpsplit.store.interface import Entry, Store
 from dpsplit.store.records import decode_record
 
 _POLL_INTERVAL_S = 0.5
-_READS_PER_S = 20_000
+_READS_PER_S = 20_000  # which limits how often all setups are read
 _TRANSACTION_SETUP_COUNT = 2000
 
 
@@ -36,7 +44,10 @@ class SetupFollower:
         self._setups: dict[str, CameraSetup] = {}  # by device
         self._unsaved_setups: dict[str, CameraSetup] = {}
         self._unshared_moves: dict[str, float] = {}  # `moved_at_s` by device
-        self.layouts, self.is_current = LayoutTable(), False
+        self._partition = thread.state.partition
+        self._next_scan_s = -math.inf  # monotonic
+        self.supply = LayoutSupply(self._partition)
+        self.is_current = False
         self.problem = ""  # an error that no retry ends
         self.read_count, self._read_at_s = 0, -math.inf  # the monotonic time at which the last successful read began
         self._copy_time_s: float | None = None  # the wall time of the saved layouts, once they are loaded
@@ -49,7 +60,7 @@ class SetupFollower:
     async def _follow_setups(self) -> NoReturn:
         while True:
             try:
-                await self.read_setups()
+                await self.read_setups(can_defer=True)
                 with contextlib.suppress(UnavailableError):  # a full store refuses writes, and its reads are current
                     await self._share_moves()
                 self.problem = ""
@@ -63,21 +74,32 @@ class SetupFollower:
             with contextlib.suppress(UnavailableError):  # a full disk keeps no line from the edges
                 while self._unsaved_setups:
                     await self._save_setups()
-            await asyncio.sleep(_POLL_INTERVAL_S + len(self._setups) / _READS_PER_S)
+            await asyncio.sleep(_POLL_INTERVAL_S)
 
-    async def read_setups(self) -> dict[str, CameraSetup]:
-        """Return every camera's current setup."""
+    async def read_setups(self, *, can_defer: bool = False) -> dict[str, CameraSetup]:
+        """Return the current setups of the partition. With `can_defer`, a read of all may be left to a later call."""
         async with self._lock:
             start_s = time.monotonic()
-            if (change_entries := await self._store.scan_prefix(CHANGE_PREFIX)) != self._change_entries:
+            change_entries = await self._store.scan_prefix(CHANGE_PREFIX)
+            device_ids = None
+            if self._change_entries is not None:
+                device_ids = find_changed_devices(self._change_entries, change_entries)
+            if device_ids is None and can_defer and start_s < self._next_scan_s:
+                self.read_count += 1
+                return self._setups
+            if device_ids is None:
                 await self._apply_contents(await self._read_contents())
+                self._next_scan_s = time.monotonic() + len(self._setups) * self._partition.count / _READS_PER_S
+                self._change_count += 1
+            elif any(map(self._partition.has_device, device_ids)):
+                await self._apply_contents(await self._read_changed_contents(device_ids))
                 self._change_count += 1
             self._change_entries, self.is_current, self._read_at_s = change_entries, True, start_s
             self.read_count += 1
             return self._setups
 
     def compute_age_s(self, *, is_clock_skewed: bool) -> float:
-        """Return an upper bound of the time since the store last had `layouts`."""
+        """Return an upper bound of the time since the store last had the layouts of `supply`."""
         now_s = self._thread.state.get_time_s()
         if not self.read_count and not is_clock_skewed and self._copy_time_s and self._copy_time_s < now_s:
             return now_s - self._copy_time_s
@@ -98,8 +120,8 @@ class SetupFollower:
         if not self.read_count and self._copy_time_s is None:
             self._copy_time_s = 0
             layouts, time_s = await self._thread.run_function(read_layouts)
-            if not self.read_count and not self.layouts.layouts:  # a request may have read the store meanwhile
-                self.layouts.set_layouts(layouts)
+            if not self.read_count and not self.supply.is_loaded:  # a request may have read the store meanwhile
+                self.supply.update_layouts(layouts)
                 self._copy_time_s = time_s
 
     async def _share_moves(self) -> None:
@@ -118,15 +140,24 @@ class SetupFollower:
         while True:
             entries = await self._store.scan_prefix(prefix if copies else CAMERA_PREFIX)
             if not await restore_entries(self._store, copies, entries, self._service_name, state.get_time_s()):
-                return {key: entry.value for key, entry in entries.items() if key.startswith(CAMERA_PREFIX)}
+                return {key: entry.value for key, entry in entries.items() if self._is_own_key(key)}
+
+    async def _read_changed_contents(self, device_ids: set[str]) -> dict[str, bytes]:
+        keys = [CAMERA_PREFIX + device_id for device_id in device_ids if self._partition.has_device(device_id)]
+        entries = await asyncio.gather(*map(self._store.get_entry, keys))
+        return {key: entry.value for key, entry in zip(keys, entries, strict=True) if entry}
+
+    def _is_own_key(self, key: str) -> bool:
+        return key.startswith(CAMERA_PREFIX) and self._partition.has_device(key.removeprefix(CAMERA_PREFIX))
 
     async def _apply_contents(self, contents: dict[str, bytes]) -> None:
         changes = {
             key.removeprefix(CAMERA_PREFIX): decode_record(key, content, CameraSetup)
-            for key, content in contents.items() - self._contents.items()
+            for key, content in contents.items()
+            if content != self._contents.get(key)
         }
         layouts = {name: encode_message(setup.layout) for name, setup in changes.items()}
-        self.layouts.set_layouts(self.layouts.layouts | layouts)
+        self.supply.update_layouts(layouts)
 
         def update_table() -> None:
             state = self._thread.state
@@ -136,7 +167,7 @@ class SetupFollower:
             state.table.set_acknowledgements({name: setup.acknowledged_at_s for name, setup in changes.items()})
 
         await self._thread.run_function(update_table)
-        self._contents = contents
+        self._contents |= contents
         self._setups |= changes
         self._unsaved_setups |= changes
 

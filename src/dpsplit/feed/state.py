@@ -37,6 +37,7 @@ from dpsplit.protocol.count_messages import (
     select_crossings,
 )
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.partitions import ALL_CAMERAS, Partition
 
 _MAX_ARCHIVE_DURATION_S = 0.1  # per maintenance pass
 _CLOCK_SETTLING_S = 60
@@ -63,8 +64,15 @@ def read_run_numbers(connection: sqlite3.Connection, run_ids: Iterable[int]) -> 
 
 
 class FeedState:
-    def __init__(self, connection: sqlite3.Connection, retention_days: int, get_time_s: Callable[[], float]) -> None:
+    def __init__(
+        self,
+        connection: sqlite3.Connection,
+        retention_days: int,
+        get_time_s: Callable[[], float],
+        partition: Partition = ALL_CAMERAS,
+    ) -> None:
         self.connection = connection
+        self.partition = partition
         self._retention_s = retention_days * 86400
         self.get_time_s = get_time_s
         self._next_shard, self._unsummed_s, self._running_s = 0, 0.0, 0.0
@@ -80,6 +88,8 @@ class FeedState:
             self.gaps = read_gaps(connection)  # likewise
             self.peer_grants = PeerGrants(connection)
             (self.database_id,) = connection.execute("SELECT database_id FROM identity").fetchone()
+            query = "SELECT time_s IS NULL OR EXISTS (SELECT 1 FROM partial_snapshot) FROM running_time"
+            (self.is_new,) = connection.execute(query).fetchone()  # no earlier process has followed an edge
             query = "SELECT substr(key, length(?1) + 1), value FROM store_entries WHERE key GLOB ?1 || '*'"
             rows = connection.execute(query, [CAMERA_PREFIX])
             times_s = {name: decode_message(content, _Acknowledgements).acknowledged_at_s for name, content in rows}
@@ -89,6 +99,11 @@ class FeedState:
     @functools.cached_property
     def counts(self) -> CountWriter:
         return CountWriter(self.connection)
+
+    def reload_counts(self) -> None:
+        """Forget what is cached of the tables that the current transaction has replaced."""
+        vars(self).pop("counts", None)
+        self.counts.gaps.has_changed = True
 
     def get_trusted_time_s(self) -> float:
         """Return the time by which data expires. Nothing does in a new database, until the edges have reported."""
@@ -171,7 +186,7 @@ class FeedState:
 
     def merge_hour(self, page: HourPage) -> None:
         """A peer's incident may end an open one, whose alert has returned since. That alert then needs its own."""
-        count_copies.merge_hour(self.connection, self.counts, page)
+        count_copies.merge_hour(self.connection, self.counts, page, self.partition)
         for item in page.incidents:
             camera = self.table.cameras.get(item.name) if item.role == Role.DEVICE else None
             if camera and camera.record.alert_times_s.get(cast(AlertKind, item.kind), 0) > (item.end_s or 0):

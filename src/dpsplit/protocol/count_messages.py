@@ -27,6 +27,7 @@ from dpsplit.protocol.control_room_messages import Incident
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Count, Empty, Name
 from dpsplit.protocol.method import Method
+from dpsplit.protocol.partitions import ALL_CAMERAS, Partition
 
 COUNT_REPORT_INTERVAL_S = 1
 MAX_DEFERRED_REPORT_COUNT = 5  # by which observed time and occupancy may follow the crossings of that time
@@ -247,6 +248,7 @@ class ReadReportsRequest(Struct, frozen=True):
     unpublished_numbers: dict[Count, Count] = {}  # by run: the first stored report that waits for the broker
     transferred_keys: list[ReportKey] = []  # of the previous response's `transferred_reports`, which are now queued
     gaps: dict[Count, list[NumberRange]] = {}  # by run, ascending: the reports that the service has passed over
+    partition: Partition = ALL_CAMERAS  # each report has only these cameras
 
     def is_in_gap(self, run_id: int, number: int) -> bool:
         return any(first <= number <= last for first, last in self.gaps.get(run_id, ()))
@@ -296,6 +298,7 @@ class CoverageResponse(Struct):
 class HourRequest(Struct, frozen=True):
     hour: Count
     first_layout_id: Count = 0
+    partition: Partition = ALL_CAMERAS  # which the service's own contains
 
 
 class CameraHour(Struct, array_like=True, gc=False):
@@ -317,6 +320,7 @@ class HourPage(Struct):
     next_layout_id: Count | None
     coverage: list[Coverage] = []
     incidents: list[Incident] = []
+    partition: Partition = ALL_CAMERAS  # the cameras for which `coverage` holds
 
 
 # Served by edges.

@@ -1,17 +1,18 @@
 """What edges report to the feed service, and the frames that it serves. All of it derives from releases."""
 
+import hashlib
 from typing import Annotated, Literal
 
 from msgspec import Meta, Raw, Struct
 
 from dpsplit.protocol.identity import Role
-from dpsplit.protocol.layout_table import BUCKET_COUNT
 from dpsplit.protocol.messages import Count, Name
 from dpsplit.protocol.method import Method
 
 REPORT_INTERVAL_S = 0.25
 MAX_REPORT_BYTES = 8 * 2**20
 LIVENESS_INTERVAL_S = 5
+ABSENT_LAYOUT_CHECKSUM = -1
 FLAG_HOLD_S = 30  # so that a state which comes and goes is one alert
 
 Corners = tuple[float, float, float, float]
@@ -20,6 +21,10 @@ SmallCount = Annotated[int, Meta(ge=0, lt=2**31)]
 UnixTime = Annotated[float, Meta(gt=-(2**40), lt=2**40)]
 Duration = Annotated[float, Meta(ge=0, lt=2**40)]
 ViewState = Literal["clear", "moved", "covered", "crowded", "low_level", "low_frame_rate", "weak_tracks", "slow_board"]
+
+
+def compute_layout_checksum(content: bytes) -> int:
+    return int.from_bytes(hashlib.blake2b(content, digest_size=7).digest())
 
 
 class FeedBox(Struct, gc=False):
@@ -79,21 +84,24 @@ class StreamLiveness(Struct, array_like=True, gc=False):
 class LivenessReport(Struct):
     run_id: Count
     clock_offset_s: UnixTime | None  # the edge's wall clock minus this service's; None before its first answer
-    layout_digests: bytes | None  # of the edge's LayoutTable; None if another service supplies it
     streams: list[StreamLiveness]
     frame_parts: list[Raw]  # encoded FramePart values
     uptime_s: Duration = 0.0  # since the first report of this run
-    layouts_age_s: Duration = 0.0  # since the store last had the edge's layouts; 0 if unknown
+    subscription_id: Count = 0  # of the previous response; feed/layout_supply.py describes these four
+    layout_checksums: dict[str, int] = {}
+    has_more_checksums: bool = False
+    needs_layouts: bool = False  # false while another replica supplies them
 
 
 class LivenessResponse(Struct):
     time_s: UnixTime
-    layout_buckets: dict[Annotated[int, Meta(ge=0, lt=BUCKET_COUNT)], bytes] | None  # None unless they may be newer
+    layouts: dict[Name, bytes] | None  # some of those that the edge lacks; None if the service cannot tell
     watched_device_ids: list[str]
     moved_device_ids: list[str]  # whose lines no operator has checked since their cameras were moved
     has_all_moves: bool = True  # false while the service lacks the store's setups or this edge's reports
     layouts_age_s: Duration | None = None  # since the service last read the store; None if its layouts are current
     edge_offsets_s: dict[str, UnixTime] = {}  # the last `clock_offset_s` of each other edge
+    subscription_id: Count = 0
 
 
 class ReadFramesRequest(Struct, frozen=True):

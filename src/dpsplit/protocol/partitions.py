@@ -57,8 +57,14 @@ def parse_partition(text: str) -> Partition:
 
 def select_outermost(partitions: Iterable[Partition]) -> list[Partition]:
     """Return the distinct partitions that no other one contains, in order. They are disjoint."""
-    distinct = sorted(set(partitions))
-    return [item for item in distinct if not any(other != item and other.contains(item) for other in distinct)]
+    return list(_select_outermost(frozenset(partitions)))
+
+
+@functools.lru_cache(maxsize=16)
+def _select_outermost(partitions: frozenset[Partition]) -> list[Partition]:
+    return sorted(
+        item for item in partitions if not any(other != item and other.contains(item) for other in partitions)
+    )
 
 
 def find_missing_partition(partitions: Iterable[Partition]) -> Partition | None:

@@ -1,11 +1,12 @@
 """The feed's work in an edge's control process.
 
 Counts go to the edge's disk, from which each feed service reads at its own pace. Liveness and watched frames are sent
-to every service at once, so no backlog of counts delays them.
+to every service of their partition at once, so no backlog of counts delays them.
 """
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import time
 from collections.abc import Awaitable, Callable
@@ -16,11 +17,12 @@ import msgspec
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.common.events import Event
 from dpsplit.common.tasks import run_concurrently, run_for_each, sleep_until_tick
-from dpsplit.configuration.endpoints import Endpoint
+from dpsplit.configuration.endpoints import Endpoint, get_partition
 from dpsplit.edge.reporting.detection_publisher import DetectionPublisher
 from dpsplit.edge.reporting.edge_clock import ClockState, EdgeClock
 from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate, StreamSummary
 from dpsplit.edge.reporting.flag_history import FlagHistory
+from dpsplit.edge.reporting.layout_copy import LayoutCopy, LayoutSubscription
 from dpsplit.edge.reporting.liveness_queue import LivenessQueue
 from dpsplit.edge.reporting.report_builder import ReportBuilder
 from dpsplit.edge.reporting.report_outbox import ReportOutbox
@@ -35,7 +37,7 @@ from dpsplit.protocol.feed_messages import (
     LivenessResponse,
 )
 from dpsplit.protocol.identity import Role
-from dpsplit.protocol.layout_table import LayoutTable
+from dpsplit.protocol.partitions import ALL_CAMERAS, Partition, select_outermost
 from dpsplit.transport.rpc_server import Handlers
 from dpsplit.transport.runtime import Runtime
 
@@ -68,8 +70,10 @@ class EdgeFeed:
         self._runtime, self._outbox = runtime, ReportOutbox(runtime.data_directory)
         self.handlers: Handlers = {count_messages.READ_REPORTS: lambda _, request: self._read_reports(request)}
         self._queues: dict[Endpoint, LivenessQueue] = {}
-        self._layouts = LayoutTable()
-        self._layouts_read_at_s: float | None = None  # the monotonic time at which the store last had them
+        self._layouts = LayoutCopy()
+        # The monotonic times at which the store last had the saved layouts, and since then those of each partition.
+        self._saved_read_at_s: float | None = None
+        self._read_times_s: dict[Partition, float] = {}
         self._unsent_layout_ids: set[str] = set()
         self._moved_ids: set[str] = set()  # whose last move is not acknowledged
         # By device: the stream whose latest frames have the state `moved`, and when it last reported a move.
@@ -81,8 +85,8 @@ class EdgeFeed:
         self._layout_ids = {_EMPTY_LAYOUT: 0}
         self._shape_names: dict[int, ShapeNames] = {}
         self._builder = ReportBuilder(self._shape_names)
-        # One service at a time supplies the layouts, so that a lagging one cannot undo another's.
-        self._source: Endpoint | None = None
+        # One replica at a time supplies a partition's layouts, so that a lagging one cannot undo another's.
+        self._sources: dict[Partition, Endpoint] = {}
 
     @property
     def problem(self) -> str | None:
@@ -121,27 +125,38 @@ class EdgeFeed:
 
     async def _load_saved_state(self) -> None:
         buckets, content = await self._outbox.read_saved_state()
-        self._layouts.apply_buckets(buckets)
+        self._layouts.load_buckets(buckets)
         self._loaded_at_s = time.monotonic()
         if not buckets:
-            self._layouts_read_at_s = self._loaded_at_s - _MAX_LAYOUTS_AGE_S
+            self._saved_read_at_s = self._loaded_at_s - _MAX_LAYOUTS_AGE_S
         with contextlib.suppress(InvalidInputError):  # the context of a new disk is empty
             context = decode_message(content, _SavedContext)
             self._moved_ids = set(context.moved_device_ids)
             if context.clock:
                 self._clock.restore_state(context.clock)
             if context.layouts_time_s is not None:
-                self._layouts_read_at_s = min(context.layouts_time_s - self._clock.state.offset_s, self._loaded_at_s)
+                self._saved_read_at_s = min(context.layouts_time_s - self._clock.state.offset_s, self._loaded_at_s)
         self._is_loaded.set()
 
     async def _read_reports(self, request: ReadReportsRequest) -> ReadReportsResponse:
         await self._is_loaded.wait()
+        if request.partition not in self._list_partitions():  # its cameras' other services publish their crossings
+            request = msgspec.structs.replace(request, can_publish=False)
         return await self._outbox.read_reports(request)
+
+    def _list_partitions(self) -> list[Partition]:
+        """Return the partitions whose services answer clients."""
+        return select_outermost(map(get_partition, self._runtime.fleet.get_endpoints(Role.FEED))) or [ALL_CAMERAS]
+
+    def _get_read_time_s(self, partition: Partition) -> float | None:
+        times_s = [time_s for other, time_s in self._read_times_s.items() if other.contains(partition)]
+        return max(times_s) if times_s else self._saved_read_at_s
 
     def _encode_context(self) -> bytes:
         context = _SavedContext(sorted(self._moved_ids), clock=self._clock.state)
-        if self._layouts_read_at_s is not None:
-            context.layouts_time_s = self._layouts_read_at_s + self._clock.state.offset_s
+        times_s = [time_s for time_s in map(self._get_read_time_s, self._list_partitions()) if time_s is not None]
+        if times_s:  # the latest, so that no service's older copy replaces any partition's after a restart
+            context.layouts_time_s = max(times_s) + self._clock.state.offset_s
         return encode_message(context)
 
     def _mark_move(self, summary: StreamSummary) -> None:
@@ -170,6 +185,7 @@ class EdgeFeed:
 
     def _add_output(self, output: FeedOutput) -> None:
         self._unsent_layout_ids.update(output.new_device_ids)
+        self._layouts.request_layouts(output.new_device_ids)
         if output.crossings:
             self._runtime.emit_event(CrossingsFound([crossing.device_id for crossing in output.crossings]))
         skew_flags = ["clock_skew"] if self._clock.is_skewed() else []
@@ -208,64 +224,87 @@ class EdgeFeed:
         await self._outbox.add_report(report, self._builder.build_tail(), self._encode_context())
 
     async def _serve_liveness(self, endpoint: Endpoint) -> None:
+        partition = get_partition(endpoint)
+        self._queues[endpoint] = LivenessQueue(partition=partition)
+        subscription = LayoutSubscription(partition)
+        self._layouts.subscriptions.append(subscription)
         try:
-            await self._send_liveness(endpoint, self._queues.setdefault(endpoint, LivenessQueue()))
+            await self._send_liveness(endpoint, self._queues[endpoint], subscription)
         finally:
             del self._queues[endpoint]
+            self._layouts.subscriptions.remove(subscription)
             self._release_source(endpoint)
 
-    async def _send_liveness(self, endpoint: Endpoint, queue: LivenessQueue) -> NoReturn:
+    async def _send_liveness(
+        self, endpoint: Endpoint, queue: LivenessQueue, subscription: LayoutSubscription
+    ) -> NoReturn:
         while True:
             sent_at_s = time.monotonic()
             report = LivenessReport(
                 run_id=self._outbox.run_id,
                 clock_offset_s=self._clock.compute_difference_s(endpoint.name),
-                layout_digests=self._layouts.get_digests() if self._source in (None, endpoint) else None,
                 streams=queue.take_streams(),
                 frame_parts=list(map(msgspec.Raw, queue.take_frame_parts())),
                 uptime_s=sent_at_s - self._loaded_at_s,
-                layouts_age_s=0.0 if self._layouts_read_at_s is None else sent_at_s - self._layouts_read_at_s,
+                subscription_id=subscription.subscription_id,
+                layout_checksums={} if queue.has_failed else self._layouts.take_checksums(subscription),
+                has_more_checksums=bool(subscription.unsent_ids),
+                needs_layouts=self._can_supply_layouts(endpoint),
             )
             try:
                 response = await self._runtime.client.call_method(endpoint, REPORT_LIVENESS, report)
                 self._apply_response(endpoint, response, sent_at_s)
                 queue.record_answer(response.watched_device_ids)
+                if response.subscription_id != subscription.subscription_id:
+                    self._layouts.restart_subscription(subscription, response.subscription_id)
+                    if not report.subscription_id:  # an edge that starts needs its layouts at once
+                        continue
             except DpsplitError as error:
                 if not queue.has_failed:
                     _logger.warning("counts wait on this edge's disk until %s answers: %s", endpoint.name, error)
                 queue.record_failure(report.streams)
+                subscription.add_devices(report.layout_checksums)
                 self._release_source(endpoint)
             await asyncio.sleep(sent_at_s + REPORT_INTERVAL_S - time.monotonic())
 
+    def _can_supply_layouts(self, endpoint: Endpoint) -> bool:
+        partition = get_partition(endpoint)
+        return self._sources.get(partition, endpoint) == endpoint and partition in self._list_partitions()
+
     def _release_source(self, endpoint: Endpoint) -> None:
-        if self._source == endpoint:
-            self._source = None
+        self._sources = {partition: source for partition, source in self._sources.items() if source != endpoint}
 
     def _apply_response(self, endpoint: Endpoint, response: LivenessResponse, sent_at_s: float) -> None:
         self._clock.record_answer(endpoint.name, response.time_s, response.edge_offsets_s, sent_at_s)
         answering_names = {item.name for item, queue in self._queues.items() if not queue.has_failed}
         self._clock.retain_services({endpoint.name, *answering_names})
-        if self._source not in (None, endpoint):
+        if not self._can_supply_layouts(endpoint):
             return
-        is_current = response.layout_buckets is not None and response.layouts_age_s is None
-        self._source = endpoint if is_current else None
-        self._moved_ids = set(response.moved_device_ids) | (set() if response.has_all_moves else self._moved_ids)
-        if response.layout_buckets is not None:
-            self._apply_layouts(response.layout_buckets, response.layouts_age_s, sent_at_s)
+        partition = get_partition(endpoint)
+        if response.layouts is not None and response.layouts_age_s is None:
+            self._sources[partition] = endpoint
+        else:
+            self._release_source(endpoint)
+        if response.has_all_moves:
+            self._moved_ids = set(itertools.filterfalse(partition.has_device, self._moved_ids))
+        self._moved_ids.update(response.moved_device_ids)
+        if response.layouts is not None:
+            self._apply_layouts(partition, response.layouts, response.layouts_age_s, sent_at_s)
 
-    def _apply_layouts(self, buckets: dict[int, bytes], age_s: float | None, sent_at_s: float) -> None:
+    def _apply_layouts(
+        self, partition: Partition, layouts: dict[str, bytes], age_s: float | None, sent_at_s: float
+    ) -> None:
         """A service that cannot read the store states the `age_s` of its copy, which must not replace a newer one.
 
         The age of this edge's saved copy derives from its wall clock, so a skewed clock keeps that copy.
         """
+        read_at_s = self._get_read_time_s(partition)
+        is_age_known = not (self._clock.is_skewed() and self._layouts.layouts)
         if age_s is None:
-            self._layouts_read_at_s = sent_at_s
-        elif self._clock.is_skewed() and self._layouts.layouts:
-            return
-        elif self._layouts_read_at_s is not None and self._layouts_read_at_s <= time.monotonic() - age_s:
-            self._layouts_read_at_s = max(self._layouts_read_at_s, sent_at_s - age_s)
+            self._read_times_s[partition] = sent_at_s
+        elif is_age_known and read_at_s is not None and read_at_s <= time.monotonic() - age_s:
+            self._read_times_s[partition] = max(read_at_s, sent_at_s - age_s)
         else:
-            return
-        if buckets:
-            self._unsent_layout_ids |= self._layouts.apply_buckets(buckets)
-            self._outbox.add_layout_buckets(buckets)
+            layouts = {device_id: layouts[device_id] for device_id in layouts if device_id not in self._layouts.layouts}
+        self._unsent_layout_ids.update(layouts)
+        self._outbox.add_layout_buckets(self._layouts.update_layouts(layouts))

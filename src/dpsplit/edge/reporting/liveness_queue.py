@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Iterable
 
 from dpsplit.protocol.feed_messages import MAX_REPORT_BYTES, StreamLiveness
+from dpsplit.protocol.partitions import ALL_CAMERAS, Partition
 
 _MAX_FRAME_BYTES = MAX_REPORT_BYTES // 2  # 256 watched cameras on busy streets give about 2 MB per report
 # Every stream is summarised at the same instant, so a large district's streams are spread over several reports.
@@ -15,7 +16,10 @@ _WATCH_RENEWAL_S = 2  # within which its readers have told a restarted service w
 
 
 class LivenessQueue:
-    def __init__(self, get_monotonic_time_s: Callable[[], float] = time.monotonic) -> None:
+    def __init__(
+        self, get_monotonic_time_s: Callable[[], float] = time.monotonic, partition: Partition = ALL_CAMERAS
+    ) -> None:
+        self._partition = partition
         self._get_monotonic_time_s = get_monotonic_time_s
         self.watched_device_ids: list[str] = []
         self.has_failed = False  # the latest report got no answer
@@ -44,6 +48,8 @@ class LivenessQueue:
     def add_streams(self, streams: Iterable[StreamLiveness]) -> None:
         """Of two sessions of one camera, the one with the newer release describes it."""
         for stream in streams:
+            if not self._partition.has_device(stream.device_id):
+                continue
             queued = self._streams.get(stream.device_id, stream)
             if not (stream.is_closed and stream.last_release_time_s < queued.last_release_time_s):
                 self._streams[stream.device_id] = stream

@@ -22,6 +22,7 @@ from dpsplit.protocol.count_messages import (
     ReadReportsResponse,
     ReportKey,
 )
+from dpsplit.protocol.partitions import ALL_CAMERAS, Partition, find_missing_partition, parse_partition
 
 FILE_NAME = "reports.sqlite"
 FORMAT_VERSION = 1
@@ -49,13 +50,19 @@ _SCHEMA = f"""
 """
 # A file of the same format version may lack these tables. publication_rights.py describes the grants.
 _CONTEXT_SCHEMA = "CREATE TABLE IF NOT EXISTS context (row_index INTEGER PRIMARY KEY, content BLOB NOT NULL)"
+# `state` has the `published_position` of ALL_CAMERAS. Each partition has its own table of grants.
+_POSITIONS_SCHEMA = "CREATE TABLE IF NOT EXISTS positions (partition TEXT PRIMARY KEY, published_position INTEGER)"
 _GRANTS_SCHEMA = """
-    CREATE TABLE IF NOT EXISTS grants (
+    CREATE TABLE IF NOT EXISTS {} (
         run_id INTEGER, number INTEGER, owner INTEGER, PRIMARY KEY (run_id, number)
     ) WITHOUT ROWID
 """
 
 _logger = logging.getLogger(__name__)
+
+
+def _get_grants_table(partition: Partition) -> str:
+    return "grants" if partition == ALL_CAMERAS else f'"grants {partition}"'
 
 
 class ReportLog:
@@ -73,18 +80,27 @@ class ReportLog:
                 connection.executescript(_SCHEMA)
             query = "SELECT uptime_s FROM reports ORDER BY position DESC LIMIT 1"
             (uptime_s,) = connection.execute(query).fetchone() or (0,)
-            self._published_position, tail = connection.execute("SELECT * FROM state").fetchone()
+            published_position, tail = connection.execute("SELECT * FROM state").fetchone()
+            table_names = {name for (name,) in connection.execute("SELECT name FROM sqlite_master")}
+            self._published_positions: dict[Partition, int] = {ALL_CAMERAS: published_position}
+            if "positions" in table_names:
+                rows = connection.execute("SELECT * FROM positions")
+                self._published_positions |= {parse_partition(text): position for text, position in rows}
             self.layout_buckets: dict[int, bytes] = dict(connection.execute("SELECT * FROM layout_buckets"))
             query = "SELECT run_id, max(number) FROM reports GROUP BY run_id ORDER BY min(position)"
             self._last_numbers: dict[int, int] = dict(connection.execute(query))  # by run, oldest first
             self.context = b""
-            if connection.execute("SELECT 1 FROM sqlite_master WHERE name = 'context'").fetchone():
+            if "context" in table_names:
                 (self.context,) = connection.execute("SELECT content FROM context").fetchone()
-            self._saved_owners: dict[ReportKey, int] = {}
-            if connection.execute("SELECT 1 FROM sqlite_master WHERE name = 'grants'").fetchone():
-                self._saved_owners = {row[:2]: row[2] for row in connection.execute("SELECT * FROM grants")}
+            self._saved_owners: dict[Partition, dict[ReportKey, int]] = {}
+            for name in table_names:
+                if name.startswith("grants"):
+                    partition = parse_partition(name.removeprefix("grants").strip() or str(ALL_CAMERAS))
+                    rows = connection.execute(f"SELECT * FROM {_get_grants_table(partition)}")
+                    self._saved_owners[partition] = {row[:2]: row[2] for row in rows}
             stack.pop_all()
-        self._stored_numbers: dict[int, int] = {}  # by run: the last report that any service has stored
+        # By partition and run: the last report that any replica has stored.
+        self._stored_numbers: dict[Partition, dict[int, int]] = {}
         self._uptime_offset_s = uptime_s - get_monotonic_time_s()
         self._tail, self._offers = b"", list[NumberedReport]()
         self._skipped_positions: dict[int, None] = {}  # in the order of their next reads
@@ -102,7 +118,7 @@ class ReportLog:
         tail: bytes,
         layout_buckets: Mapping[int, bytes],
         context: bytes = b"",
-        owners: Mapping[ReportKey, int] | None = None,
+        owners: Mapping[Partition, Mapping[ReportKey, int]] | None = None,
     ) -> None:
         """Append durably, and delete expired reports. On a full disk, the oldest that a service has make room."""
         uptime_s = self._get_monotonic_time_s() + self._uptime_offset_s
@@ -116,7 +132,8 @@ class ReportLog:
                     report_minutes.add_reports(self._connection, reports)
                     self._connection.executemany("REPLACE INTO layout_buckets VALUES (?, ?)", layout_buckets.items())
                     self._connection.execute("UPDATE state SET tail = ?", [tail])
-                    self._write_owners(owners or {}, "REPLACE")
+                    for partition, partition_owners in (owners or {}).items():
+                        self._write_owners(partition, partition_owners, "REPLACE")
                     if context not in (b"", self.context):
                         self._connection.execute(_CONTEXT_SCHEMA)
                         self._connection.execute("REPLACE INTO context VALUES (0, ?)", [context])
@@ -135,10 +152,20 @@ class ReportLog:
         """
         reports, size_bytes, remaining_count = [], 0, 0
         stored_numbers = self._get_stored_numbers(request)
+        partition, inherited_keys = request.partition, []
+        partition_numbers = self._stored_numbers.setdefault(partition, {})
+        published_position = max(item for other, item in self._published_positions.items() if other.contains(partition))
+        is_new_publisher = request.can_publish and partition not in self._published_positions
         with sqlite_files.translate_errors(self._path):
+            if is_new_publisher:  # it has stored reports beyond those that the partition's predecessor has published
+                query = "SELECT position, run_id, number FROM reports WHERE position > ?"
+                for position, run_id, number in self._connection.execute(query, [published_position]).fetchall():
+                    if number <= stored_numbers.get(run_id, 0):
+                        inherited_keys.append((run_id, number))
+                        published_position = position
             for run_id, last_number in self._last_numbers.items():
                 number = stored_numbers.get(run_id, 0)
-                self._stored_numbers[run_id] = max(number, self._stored_numbers.get(run_id, 0))
+                partition_numbers[run_id] = max(number, partition_numbers.get(run_id, 0))
                 if number >= last_number:
                     continue
                 with contextlib.closing(self._select_reports(run_id, number)) as rows:
@@ -147,14 +174,20 @@ class ReportLog:
                             remaining_count += last_number - row[1] + 1
                             break
                         position, number, content = row
-                        should_publish = request.can_publish and position > self._published_position
+                        should_publish = request.can_publish and position > published_position
                         reports.append(NumberedReport(run_id, number, content, should_publish))
                         size_bytes += len(content)
             if reports and reports[-1].should_publish:
-                self._published_position = position
+                published_position = position
                 self._offers = [item for item in reports if item.should_publish]
+            if is_new_publisher or (reports and reports[-1].should_publish):
+                self._published_positions[partition] = published_position
+                transfers = dict.fromkeys(inherited_keys, -publisher_id)
+                if transfers:
+                    self._saved_owners = self._saved_owners | {partition: transfers}
                 with contextlib.suppress(sqlite3.OperationalError):  # a full disk must not keep counts from leaving
-                    self._save_grants({(item.run_id, item.number): publisher_id for item in self._offers})
+                    grants = {(item.run_id, item.number): publisher_id for item in self._offers}
+                    self._save_grants(partition, transfers | grants)
         reports = [report for report in reports if report.content]
         response = ReadReportsResponse(reports, remaining_count, b"" if remaining_count or not reports else self._tail)
         self._add_late_reports(request, response)
@@ -186,8 +219,8 @@ class ReportLog:
             size_bytes += len(content)
         return reports
 
-    def take_saved_owners(self) -> dict[ReportKey, int]:
-        """Return the previous process's grants, once. This reads no file, so any thread may call it."""
+    def take_saved_owners(self) -> dict[Partition, dict[ReportKey, int]]:
+        """Return the previous process's grants, and a new partition's transfers, once."""
         owners, self._saved_owners = self._saved_owners, {}
         return owners
 
@@ -203,24 +236,32 @@ class ReportLog:
     def close(self) -> None:
         self._connection.close()
 
-    def _save_grants(self, owners: Mapping[ReportKey, int]) -> None:
+    def _save_grants(self, partition: Partition, owners: Mapping[ReportKey, int]) -> None:
         """A read waits for no `fsync`. The next report makes this durable, and a power loss only repeats offers."""
         self._connection.execute("PRAGMA synchronous = NORMAL")
         try:
             with self._connection:
                 self._connection.execute("BEGIN")
-                self._connection.execute("UPDATE state SET published_position = ?", [self._published_position])
-                self._write_owners(owners, "IGNORE")  # a read from memory may have granted them
+                position = self._published_positions[partition]
+                if partition == ALL_CAMERAS:
+                    self._connection.execute("UPDATE state SET published_position = ?", [position])
+                else:
+                    self._connection.execute(_POSITIONS_SCHEMA)
+                    self._connection.execute("REPLACE INTO positions VALUES (?, ?)", [str(partition), position])
+                self._write_owners(partition, owners, "IGNORE")  # a read from memory may have granted them
         finally:
             self._connection.execute("PRAGMA synchronous = FULL")
 
-    def _write_owners(self, owners: Mapping[ReportKey, int], on_conflict: Literal["IGNORE", "REPLACE"]) -> None:
+    def _write_owners(
+        self, partition: Partition, owners: Mapping[ReportKey, int], on_conflict: Literal["IGNORE", "REPLACE"]
+    ) -> None:
         if owners:
-            self._connection.execute(_GRANTS_SCHEMA)
+            table = _get_grants_table(partition)
+            self._connection.execute(_GRANTS_SCHEMA.format(table))
             rows = [(*key, owner) for key, owner in owners.items() if owner]
-            self._connection.executemany(f"INSERT OR {on_conflict} INTO grants VALUES (?, ?, ?)", rows)
+            self._connection.executemany(f"INSERT OR {on_conflict} INTO {table} VALUES (?, ?, ?)", rows)
             keys = [key for key, owner in owners.items() if not owner]
-            self._connection.executemany("DELETE FROM grants WHERE run_id = ? AND number = ?", keys)
+            self._connection.executemany(f"DELETE FROM {table} WHERE run_id = ? AND number = ?", keys)
 
     def _select_reports(self, run_id: int, after_number: int) -> Generator[tuple[int, int, bytes]]:
         """Yield positions, numbers and contents. A skipped row has no content, so that later ones can still be read."""
@@ -326,11 +367,16 @@ class ReportLog:
     def _delete_stored_reports(self) -> None:
         def is_stored(row: tuple[int, int, int]) -> bool:
             _, run_id, number = row
+            return not find_missing_partition(item for item in self._stored_numbers if has_report(item, run_id, number))
+
+        def has_report(partition: Partition, run_id: int, number: int) -> bool:
             requests = [
-                item for item in self._gap_requests.values() if number <= self._get_stored_numbers(item).get(run_id, 0)
+                item
+                for item in self._gap_requests.values()
+                if item.partition == partition and number <= self._get_stored_numbers(item).get(run_id, 0)
             ]
             is_in_gaps = bool(requests) and all(item.is_in_gap(run_id, number) for item in requests)
-            return number <= self._stored_numbers.get(run_id, 0) and not is_in_gaps
+            return number <= self._stored_numbers[partition].get(run_id, 0) and not is_in_gaps
 
         query = "SELECT position, run_id, number FROM reports ORDER BY position LIMIT ?"
         rows = self._connection.execute(query, [_DELETION_STEP_ROW_COUNT]).fetchall()

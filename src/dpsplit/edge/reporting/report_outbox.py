@@ -22,8 +22,11 @@ from dpsplit.protocol.count_messages import (
     NumberedReport,
     ReadReportsRequest,
     ReadReportsResponse,
+    ReportKey,
     compress_report,
 )
+from dpsplit.protocol.partitions import ALL_CAMERAS, Partition
+from dpsplit.protocol.report_partitions import select_partition
 
 # An older report leaves a gap in the numbers, by which a service marks its time as missing.
 _MAX_UNWRITTEN_REPORT_COUNT = 900
@@ -36,6 +39,12 @@ _OPEN_TIMEOUT_S = 10
 ResultT = TypeVar("ResultT")
 
 _logger = logging.getLogger(__name__)
+
+
+def _select_cameras(response: ReadReportsResponse, partition: Partition) -> None:
+    response.tail = select_partition(response.tail, partition)
+    for report in (*response.reports, *response.late_reports, *response.transferred_reports):
+        report.content = select_partition(report.content, partition)
 
 
 class ReportOutbox:
@@ -51,9 +60,10 @@ class ReportOutbox:
         self._unwritten_reports = collections.deque[NumberedReport](maxlen=_MAX_UNWRITTEN_REPORT_COUNT)
         self._unwritten_buckets: dict[int, bytes] = {}
         self._written_numbers: dict[int, int] = {}  # by run of this process
-        self._rights = PublicationRights()
+        self._rights = collections.defaultdict[Partition, PublicationRights](PublicationRights)
+        self._saved_owners = collections.deque[tuple[Partition, dict[ReportKey, int]]]()
         # The log offers each report once, also in a read that ends after its timeout.
-        self._log_offers = collections.deque[tuple[int, list[NumberedReport]]]()
+        self._log_offers = collections.deque[tuple[Partition, int, list[NumberedReport]]]()
         self._is_closed = False
 
     @property
@@ -63,7 +73,12 @@ class ReportOutbox:
 
     async def read_saved_state(self) -> tuple[dict[int, bytes], bytes]:
         """Return the layout buckets and the context that the previous process wrote."""
-        return await self._use_log(lambda log: (log.layout_buckets, log.context), _OPEN_TIMEOUT_S) or ({}, b"")
+
+        def read_state(log: ReportLog) -> tuple[dict[int, bytes], bytes]:
+            self._saved_owners.extend(log.take_saved_owners().items())
+            return log.layout_buckets, log.context
+
+        return await self._use_log(read_state, _OPEN_TIMEOUT_S) or ({}, b"")
 
     def add_layout_buckets(self, buckets: Mapping[int, bytes]) -> None:
         self._unwritten_buckets |= buckets
@@ -86,39 +101,44 @@ class ReportOutbox:
 
         def read_log(log: ReportLog) -> ReadReportsResponse:
             response = log.read_reports(request, publisher_id)
-            self._log_offers.append((publisher_id, log.take_offers()))
+            self._log_offers.append((request.partition, publisher_id, log.take_offers()))
+            self._saved_owners.extend(log.take_saved_owners().items())
             response.transferred_reports = log.read_listed_reports(keys, request.target_size_bytes)
             return response
 
-        self._rights.record_poll(request)
-        publisher_id = self._rights.select_publisher(request)
-        keys = [] if self.problem else self._rights.list_transfers(request)
+        rights = self._rights[request.partition]
+        rights.record_poll(request)
+        publisher_id = rights.select_publisher(request)
+        keys = [] if self.problem else rights.list_transfers(request)
         unwritten_reports = list(self._unwritten_reports)  # another service may have read them from memory
         response = None if self._is_hung() else await self._use_log(read_log, _DISK_TIMEOUT_S)
-        last_numbers = {}
-        if self._log:
-            self._rights.restore_grants(self._log.take_saved_owners())
-            last_numbers = self._log.get_last_numbers()
+        last_numbers = self._log.get_last_numbers() if self._log else {}
+        while self._saved_owners:
+            partition, owners = self._saved_owners.popleft()
+            self._rights[partition].restore_grants(owners)
         while self._log_offers:
-            self._rights.record_offers(*self._log_offers.popleft())
+            partition, owner, offers = self._log_offers.popleft()
+            self._rights[partition].record_offers(owner, offers)
         if response is None or (self.problem and not response.reports):
             log_response, response = response, self._read_memory(request)
             if log_response and log_response.late_reports:
                 response.late_reports = log_response.late_reports
                 response.remaining_count += log_response.remaining_count
-            self._rights.record_offers(publisher_id, response.reports)
+            rights.record_offers(publisher_id, response.reports)
         if self.problem or len(unwritten_reports) > _RECENT_REPORT_COUNT:
             response.first_unread_minute = 0
         elif response.first_unread_minute:
             response.first_unread_minute = min(
                 [response.first_unread_minute, *map(find_first_minute, unwritten_reports)]
             )
-        self._rights.mark_rights(request, [*response.reports, *response.late_reports])
-        response.peer_grants = self._rights.list_peer_grants(request.publisher_id)
+        rights.mark_rights(request, [*response.reports, *response.late_reports])
+        response.peer_grants = rights.list_peer_grants(request.publisher_id)
         granted_numbers = [(grant.run_id, grant.last_number) for grant in response.peer_grants]
-        for run_id, number in *self._rights.get_granted_numbers().items(), *granted_numbers:
+        for run_id, number in *rights.get_granted_numbers().items(), *granted_numbers:
             last_numbers[run_id] = max(number, last_numbers.get(run_id, 0))
         response.last_numbers = last_numbers
+        if request.partition != ALL_CAMERAS and (response.reports or response.late_reports or keys):
+            await asyncio.to_thread(_select_cameras, response, request.partition)
         return response
 
     def close(self) -> None:
@@ -150,7 +170,9 @@ class ReportOutbox:
 
     async def _write_changes(self, tail: CountReport, context: bytes) -> None:
         reports, buckets = list(self._unwritten_reports), dict(self._unwritten_buckets)
-        owners, self._rights.unsaved_owners = self._rights.unsaved_owners, {}
+        owners = {partition: rights.unsaved_owners for partition, rights in self._rights.items()}
+        for rights in self._rights.values():
+            rights.unsaved_owners = {}
 
         def write_changes(log: ReportLog) -> bool:
             log.write_changes(reports, compress_report(tail) if tail.cameras else b"", buckets, context, owners)
@@ -163,9 +185,9 @@ class ReportOutbox:
                 if self._unwritten_reports[0] is report:
                     self._recent_reports.append(self._unwritten_reports.popleft())
         else:  # the publisher's next poll ends a saved grant again
-            self._rights.unsaved_owners = {
-                key: item for key, item in (owners | self._rights.unsaved_owners).items() if item
-            }
+            for partition, rights in self._rights.items():
+                unsaved_owners = owners.get(partition, {}) | rights.unsaved_owners
+                rights.unsaved_owners = {key: item for key, item in unsaved_owners.items() if item}
 
     async def _use_log(self, operation: Callable[[ReportLog], ResultT], timeout_s: float | None) -> ResultT | None:
         """Return None if the disk fails or exceeds `timeout_s`, which must stop neither detection nor counting."""
