@@ -70,7 +70,8 @@ class TimingCase(NamedTuple):
     has_output: bool
     is_training: bool
     has_real_time: bool = True  # the device asks for that priority
-    camera_count: int = 1  # all show the same secret, at different phases, and the server times the first
+    camera_count: int = 1  # all show the same secret, and the server times the first
+    is_in_phase: bool = False  # their frames arrive together, and not evenly spread over a period
 
 
 CASES = (
@@ -87,6 +88,8 @@ CASES = (
     TimingCase("api", has_output=True, is_training=True, has_real_time=False),
     TimingCase("live", has_output=True, is_training=False, camera_count=8),
     TimingCase("live", has_output=True, is_training=False, has_real_time=False, camera_count=8),
+    TimingCase("live", has_output=True, is_training=False, camera_count=8, is_in_phase=True),
+    TimingCase("live", has_output=True, is_training=False, has_real_time=False, camera_count=8, is_in_phase=True),
 )
 
 
@@ -227,6 +230,7 @@ def _serve_case(
             settings.duration_s,
             device_ids,
             cores if case.camera_count > 1 else cores[-1:],
+            0 if case.is_in_phase else 1 / FPS / case.camera_count,
         )
         server = TimingServer(configuration, model, device_id=DEVICE_ID, runs_rounds=case.is_training)
 

@@ -58,6 +58,7 @@ class SecretCamera:
     duration_s: float
     device_ids: list[str]  # the first is `DEVICE_ID`
     cores: list[int]
+    phase_step_s: float  # from a frame of one device to that of the next
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
@@ -137,7 +138,7 @@ async def _run_pipeline(runtime: Runtime, camera: SecretCamera, on_result: Calla
     pipelines = [
         VideoPipeline(
             Runtime(runtime.configuration, Role.DEVICE, device_id),
-            dataclasses.replace(job, phase_s=index / len(camera.device_ids) / camera.fps),
+            dataclasses.replace(job, phase_s=index * camera.phase_step_s),
             on_result if device_id == DEVICE_ID else lambda result: None,
             warp_secret=os.urandom(32),
         )

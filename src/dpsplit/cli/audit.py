@@ -65,6 +65,7 @@ def _print_timing(report: dict[str, Any]) -> None:
         "is_training",
         "has_real_time",
         "camera_count",
+        "is_in_phase",
         "bits_per_s",
         "min_detectable_bits_per_s",
     )

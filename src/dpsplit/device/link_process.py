@@ -156,6 +156,11 @@ class _LinkProcess:
         self._writer.next_release_s = min(read_times_s, default=float("inf")) + self._noise_allowance_s
         self._writer.send_message(camera_number, message)
 
+    def _pad_clean_work(self, start_s: float) -> None:
+        """Block the loop for a fixed time. Another camera's release may be due, and must not show these cells' cost."""
+        if len(self._runners) > 1:
+            time.sleep(max(start_s + _NOISE_TIME_S - time.monotonic(), 0))
+
     def _read_messages(self) -> None:
         for number, message in self._parent.read_messages(is_blocking=False):
             if type(message) is OpenCamera:
@@ -179,6 +184,7 @@ class _LinkProcess:
             self._read_messages,
             self._noise_allowance_s,
             self._writer.pause_until_release,
+            self._pad_clean_work,
         )
         schedule = build_schedule(options.camera)
         runner = SlotRunner(runtime, options.camera, options.held, schedule, port, home_edge=options.home_edge)

@@ -41,6 +41,8 @@ class LinkPort(NamedTuple):
     # The cells are read this long before their release leaves, so that its time does not show what they were.
     noise_allowance_s: float
     announce_release: Callable[[float], None]  # takes the time of each release, as soon as it is known
+    # Takes the time at which the link began to read a slot's messages and cells, once they are noised.
+    finish_clean_work: Callable[[float], None] = lambda start_s: None
 
 
 def build_schedule(camera: Camera) -> SlotSchedule:
@@ -163,8 +165,10 @@ class SlotRunner:
         self._timer = self._call_at(timer_s, self._expire_timer) if timer_s < math.inf else None
 
     def _expire_timer(self) -> None:
+        start_s = time.monotonic()
         try:
             self._context.run(self._run_due_slot)
+            self._port.finish_clean_work(start_s)
         except Exception as error:
             self._failure = error
             self._has_progress.set()
