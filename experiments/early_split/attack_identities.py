@@ -41,7 +41,7 @@ MODELS = {name: load_model(name) for name in NAMES}
 
 def build_example(video, sample, identity, gain=1.0, shift=0):
     """The subject has the same region in the previous frame."""
-    previous, frame, region = sample
+    previous, frame, region, *_ = sample
     background, gallery = copy.copy(video["background"]), GALLERIES[video["group"] == "plate"]
     previous, frame = (gallery.paste_entry(pixels, identity, region + shift, gain=gain) for pixels in (previous, frame))
     background._previous_frame = get_planes(previous)[:, ::2, ::2]
@@ -276,7 +276,7 @@ def run_trained_attack():
 @torch.no_grad()
 def compute_decoy_separations(job, entry_count=24):
     """Return the squared d of the product's release at epsilon 32, for the packaged network and each local head."""
-    video, (previous, frame, region) = job
+    video, (previous, frame, region, *_) = job
     model, gallery = load_packaged_model(), GALLERIES[video["group"] == "plate"]
     network, candidates = Network(load_graphs(), model), {"packaged": []}
     for identity in range(entry_count):

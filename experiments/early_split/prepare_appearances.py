@@ -1,12 +1,14 @@
 """Caches appearances of up to 10 s, each as 25 sampled frames with their background model and a subject's region.
 
-Needs OpenCV 4, whose cascade in $SPLIT_ROOT/cache/cascade.xml finds the faces of the `door` videos.
+Needs OpenCV 4, whose cascade in $SPLIT_ROOT/cache/cascade.xml finds the faces of the `door` videos. The door
+attack reads the result too. Usage: prepare_appearances.py [GROUP ...], by default all groups.
 """
 
 import copy
 import itertools
 import os
 import pickle
+import sys
 from pathlib import Path
 
 import cv2
@@ -57,6 +59,8 @@ def collect_samples(entry):
         Letterbox(frame.width, frame.height).resize_image(frame.to_ndarray(format="rgb24"), 2)
         for frame in itertools.islice(real_cameras.read_frames(path, step), 700)
     ]
+    first_frame = next(real_cameras.read_frames(path, step))
+    letterbox = Letterbox(first_frame.width, first_frame.height)
     network, background, samples = (
         Network(load_graphs(), load_packaged_model()),
         np.median(frames[:: len(frames) // 20], 0),
@@ -78,6 +82,8 @@ def collect_samples(entry):
                 continue
             x, y, width, _ = faces[faces[:, 2].argmax()]
             region = np.array([x - 0.2 * width, y - 0.32 * width, x + 1.2 * width, y + 1.08 * width])
+            # The largest face need not belong to the tallest box.
+            box = boxes[np.abs(boxes[:, 0] + boxes[:, 2] - x - width / 2).argmin(), :4]
         elif group == "plate":
             center, width = (
                 2 * (box[:2] + (0.5, 0.68) * (box[2:] - box[:2])),
@@ -88,12 +94,24 @@ def collect_samples(entry):
                 continue
         else:
             region = 2 * _locate_head(box, frames[index], background)
-        samples.append((frames[index - 1], frames[index], np.rint(region).astype(np.int64)))
+        samples.append((frames[index - 1], frames[index], np.rint(region).astype(np.int64), box.copy(), index))
     if is_test:
         samples = samples[: len(samples) // 25 * 25][:100]
-    print(name, len(samples), np.percentile([region[2] - region[0] for *_, region in samples] or [0], [10, 50, 90]))
+    print(
+        name, len(samples), np.percentile([region[2] - region[0] for _, _, region, *_ in samples] or [0], [10, 50, 90])
+    )
     model = copy.deepcopy(network._background)
-    return {"name": name, "group": group, "is_test": is_test, "background": model, "samples": samples}
+    return {
+        "name": name,
+        "group": group,
+        "is_test": is_test,
+        "background": model,
+        "samples": samples,
+        "history": frames[:: len(frames) // 11][:11],
+        "letterbox": letterbox,
+    }
 
 
-(ROOT / "cache/ram/appearances.pickle").write_bytes(pickle.dumps(list(map_in_processes(collect_samples, VIDEOS))))
+selected_videos = [video for video in VIDEOS if video[2] in sys.argv[1:] or not sys.argv[1:]]
+results = list(map_in_processes(collect_samples, selected_videos))
+(ROOT / "cache/ram/appearances.pickle").write_bytes(pickle.dumps(results))
