@@ -9,12 +9,14 @@ answers queries. At the end, every camera's stored count must equal what its wor
 import argparse
 import asyncio
 import contextlib
+import gc
 import itertools
 import json
 import multiprocessing
 import os
 import random
 import secrets
+import sys
 import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
@@ -37,12 +39,13 @@ from dpsplit.feed.hourly.writer import write_files
 from dpsplit.feed.layout_supply import MAX_BROADCAST_CAMERA_COUNT
 from dpsplit.launcher.initialization import build_deployment_table
 from dpsplit.launcher.local_configuration import generate_free_ports
+from dpsplit.launcher.roles import raise_open_file_limit
 from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.monitoring.counts import fetch_counts
 from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.camera_layout import CameraLayout, Line
-from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.control_room_messages import LIST_CAMERAS, QUERY_COUNTS, CamerasRequest, CountsRequest
 from dpsplit.protocol.feed_messages import LIVENESS_INTERVAL_S, StreamLiveness
 from dpsplit.protocol.identity import Role
@@ -59,6 +62,7 @@ from tests.support.control_room import ControlRoom, poll_until, run_edge_feed
 
 FPS = 15
 SKEW = 0.5
+EDGE_GC_THRESHOLD = 50_000  # as in an edge's control process
 PARTITION_CAMERA_COUNT = 50_000
 BURST_INTERVAL_S = 6
 LINE_CHANGE_COUNT = 5
@@ -68,6 +72,7 @@ TAKEOVER_DURATION_S = 6
 MONTH_HOUR_COUNT = 720
 MONTH_CAMERA_COUNT = 10
 SHAPE_NAMES = count_messages.get_shape_names(LAYOUT)
+STORED_LAYOUT = encode_message(decode_message(encode_message(LAYOUT), CameraLayout))  # with floats only
 NAMES_BY_VERSION = {1: tuple(CLASS_NAMES)}
 
 
@@ -177,12 +182,18 @@ def run_edges(
     line_times: Any,
 ) -> None:
     """The barrier is passed when the backlogs are written, and when the load ends."""
-    runtimes = {name: Runtime(configuration, Role.EDGE, name) for name in districts}
+    gc.set_threshold(EDGE_GC_THRESHOLD * len(districts))
+    # An edge that starts polls every other one, which the many edges of one process could not all do at once.
+    runtimes = {
+        edge.name: Runtime(configuration.model_copy(update={"edges": (edge,)}), Role.EDGE, edge.name)
+        for edge in configuration.edges
+        if edge.name in districts
+    }
     for name, district in districts.items():
         district.line_times = line_times
         if backlog_minutes:
             device_ids = all_device_ids if len(all_device_ids) <= MAX_BROADCAST_CAMERA_COUNT else district.device_ids
-            buckets = LayoutCopy().update_layouts(dict.fromkeys(device_ids, encode_message(LAYOUT)))
+            buckets = LayoutCopy().update_layouts(dict.fromkeys(device_ids, STORED_LAYOUT))
             district.write_backlog(runtimes[name].data_directory, int(time.time() // 60), backlog_minutes, buckets)
 
     async def end_load() -> None:
@@ -204,7 +215,7 @@ def run_edges(
     )
 
 
-def fill_history(path: Path, device_ids: list[str], partition: Partition) -> None:
+def fill_history(path: Path, device_ids: list[str], partition: Partition, hour_count: int) -> None:
     """Give the first cameras a month with every series in every minute, and all an hour with three series."""
     hour, generator = int(time.time() // 3600) - 2, np.random.default_rng(0)
     series = [count_messages.OBSERVATION_SERIES]
@@ -242,7 +253,7 @@ def fill_history(path: Path, device_ids: list[str], partition: Partition) -> Non
         )
 
     class_set_id = count_records.compute_class_set_id(NAMES_BY_VERSION[1])
-    write_hours(sorted(device_ids)[:MONTH_CAMERA_COUNT], range(hour - MONTH_HOUR_COUNT, hour), series)
+    write_hours(sorted(device_ids)[:MONTH_CAMERA_COUNT], range(hour - hour_count, hour), series)
     write_hours(device_ids, range(hour, hour + 1), series[:3])
 
 
@@ -379,6 +390,14 @@ def build_districts(device_ids: list[str], edge_count: int, crossings_per_s: flo
     }
 
 
+def group_districts(districts: dict[str, District], count: int) -> list[dict[str, District]]:
+    """Give each process about the same number of cameras. `districts` are in descending order of size."""
+    groups: list[dict[str, District]] = [{} for _ in range(count)]
+    for name, district in districts.items():
+        min(groups, key=lambda group: sum(len(item.device_ids) for item in group.values()))[name] = district
+    return groups
+
+
 async def measure_fleet(directory: Path, options: argparse.Namespace) -> dict[str, Any]:
     overrides = {
         "feed": {"port": next(generate_free_ports())},
@@ -401,7 +420,7 @@ async def measure_fleet(directory: Path, options: argparse.Namespace) -> dict[st
             target=run_edges,
             args=(
                 configuration,
-                dict(list(districts.items())[index :: options.processes]),
+                group,
                 device_ids,
                 options.backlog_minutes,
                 barrier,
@@ -410,7 +429,7 @@ async def measure_fleet(directory: Path, options: argparse.Namespace) -> dict[st
             ),
             daemon=True,
         )
-        for index in range(options.processes)
+        for group in group_districts(districts, options.processes)
     ]
 
     def describe_message(payload: bytes) -> tuple[int, float]:
@@ -420,7 +439,7 @@ async def measure_fleet(directory: Path, options: argparse.Namespace) -> dict[st
 
     with ProcessPoolExecutor(options.processes, context) as executor:
         paths = [data_directory / "feed" / name / database.FILE_NAME for name in partitions]
-        arguments = paths, [device_ids] * len(paths), map(get_partition, configuration.feed_services)
+        arguments = paths, [device_ids] * len(paths), map(get_partition, configuration.feed_services), [options.history_hours] * len(paths)
         await asyncio.to_thread(list, executor.map(fill_history, *arguments))
     async with serve_broker(room, directory), room.run_servers():
         async with open_operator_client(room.operator) as client:
@@ -434,10 +453,11 @@ async def measure_fleet(directory: Path, options: argparse.Namespace) -> dict[st
         await asyncio.gather(*(asyncio.to_thread(process.start) for process in processes))
         await asyncio.to_thread(barrier.wait)
         sizes_mb = [sum(path.stat().st_size for path in item.iterdir()) / 1e6 for item in data_directory.glob("edge/*")]
-        metrics["backlog_mb"] = {"all_edges": round(sum(sizes_mb)), "largest_edge": round(max(sizes_mb))}
+        metrics["backlog_mb"] = {"all_edges": round(sum(sizes_mb)), "largest_edge": round(max(sizes_mb, default=0))}
         await asyncio.gather(*(room.start_server(name=name) for name in partitions))
         service = [psutil.Process(room.launcher.processes[Role.FEED, name].process_id) for name in copies[0]]
         metrics["drain"] = await measure_drain(room, device_ids) | {"cpu_s": round(measure_cpu_s(service))}
+        print(json.dumps(metrics), file=sys.stderr)
         async with subscribe_to_topic(room, "dpsplit/crossings/+", decode_payload=describe_message) as (_, messages):
             start_s, start_cpu_s, start_io = time.monotonic(), measure_cpu_s(service), count_written_bytes(service)
             metrics["query_s"], metrics["burst_query_s"] = await asyncio.gather(
@@ -449,6 +469,7 @@ async def measure_fleet(directory: Path, options: argparse.Namespace) -> dict[st
         metrics["service_cores"] = round((measure_cpu_s(service) - start_cpu_s) / elapsed_s, 2)
         metrics["service_memory_mb"] = sum(process.memory_info().rss for process in service) // 10**6
         metrics["service_written_mb_per_s"] = round((count_written_bytes(service) - start_io) / elapsed_s / 1e6, 1)
+        print(json.dumps(metrics), file=sys.stderr)
         metrics["line_change_s"] = await measure_line_changes(room, device_ids, line_times)
         metrics["partition_count"] = count
         metrics["load_average"] = round(os.getloadavg()[0])
@@ -466,17 +487,22 @@ async def measure_fleet(directory: Path, options: argparse.Namespace) -> dict[st
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cameras", type=int, default=40_000)
-    parser.add_argument("--edges", type=int, default=24)
-    parser.add_argument("--processes", type=int, default=6, help="that run the edges")
+    parser.add_argument("--edges", type=int, help="default: 24 for each 40,000 cameras")
+    parser.add_argument("--processes", type=int, help="that run the edges; default: one per 25,000 cameras, at least 6")
     parser.add_argument("--crossings-per-s", type=float, default=21_000)
     parser.add_argument("--backlog-minutes", type=int, default=60, choices=range(61), metavar="0..60")
     parser.add_argument("--duration", type=float, default=120, help="seconds of queries")
     parser.add_argument("--partitions", type=int, help=f"default: one per {PARTITION_CAMERA_COUNT:,} cameras")
     parser.add_argument("--replicas", type=int, default=1, help="of each partition; the costs are those of the first")
     parser.add_argument("--burst-queries", type=int, default=0, help=f"simultaneous ones, every {BURST_INTERVAL_S} s")
+    parser.add_argument("--history-hours", type=int, default=MONTH_HOUR_COUNT, help="of the first cameras")
     parser.add_argument("--json", action="store_true", help="the output is always JSON")
+    options = parser.parse_args()
+    options.edges = options.edges or 24 * max(1, options.cameras // 40_000)
+    options.processes = options.processes or max(6, options.cameras // 25_000)
+    raise_open_file_limit()
     with tempfile.TemporaryDirectory() as directory:
-        print(json.dumps(metrics := uvloop.run(measure_fleet(Path(directory), parser.parse_args()))))
+        print(json.dumps(metrics := uvloop.run(measure_fleet(Path(directory), options))))
     raise SystemExit(metrics["wrong_camera_count"] > 0)
 
 

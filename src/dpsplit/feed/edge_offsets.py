@@ -1,10 +1,12 @@
 """The offset of each edge's wall clock from this service's, as the edge has measured it."""
 
+import itertools
 import time
 
 from dpsplit.common.clock_skew import is_skewed
 
 _MAX_AGE_S = 10
+_MAX_COMPARED_EDGE_COUNT = 32  # every report compares clocks, so all edges would cost the square of their number
 
 
 class EdgeOffsets:
@@ -17,10 +19,11 @@ class EdgeOffsets:
         self.is_own_clock_skewed = is_skewed(self.list_offsets_s().values())
 
     def list_offsets_s(self, excluded_name: str = "") -> dict[str, float]:
-        """Return the offsets of the edges that have reported within `_MAX_AGE_S`."""
+        """Return the offsets of the first edges that have reported within `_MAX_AGE_S`."""
         min_time_s = time.monotonic() - _MAX_AGE_S
-        return {
-            name: offset_s
+        items = (
+            (name, offset_s)
             for name, (time_s, offset_s) in self._reports.items()
             if time_s > min_time_s and name != excluded_name
-        }
+        )
+        return dict(itertools.islice(items, _MAX_COMPARED_EDGE_COUNT))
