@@ -182,6 +182,7 @@ def run_edges(
     line_times: Any,
 ) -> None:
     """The barrier is passed when the backlogs are written, and when the load ends."""
+    sys.setswitchinterval(0.0005)  # each edge's thread would otherwise wait for all others of its process
     gc.set_threshold(EDGE_GC_THRESHOLD * len(districts))
     # An edge that starts polls every other one, which the many edges of one process could not all do at once.
     runtimes = {
@@ -439,7 +440,12 @@ async def measure_fleet(directory: Path, options: argparse.Namespace) -> dict[st
 
     with ProcessPoolExecutor(options.processes, context) as executor:
         paths = [data_directory / "feed" / name / database.FILE_NAME for name in partitions]
-        arguments = paths, [device_ids] * len(paths), map(get_partition, configuration.feed_services), [options.history_hours] * len(paths)
+        arguments = (
+            paths,
+            [device_ids] * len(paths),
+            map(get_partition, configuration.feed_services),
+            [options.history_hours] * len(paths),
+        )
         await asyncio.to_thread(list, executor.map(fill_history, *arguments))
     async with serve_broker(room, directory), room.run_servers():
         async with open_operator_client(room.operator) as client:
@@ -448,6 +454,7 @@ async def measure_fleet(directory: Path, options: argparse.Namespace) -> dict[st
         start_s = time.monotonic()
         await apply_layouts(room.operator, dict.fromkeys(device_ids, LAYOUT))
         metrics: dict[str, Any] = {"import_lines_s": round(time.monotonic() - start_s, 1)}
+        print(json.dumps(metrics), file=sys.stderr)
         for name in partitions:
             await room.kill_server(name=name)
         await asyncio.gather(*(asyncio.to_thread(process.start) for process in processes))
@@ -459,6 +466,8 @@ async def measure_fleet(directory: Path, options: argparse.Namespace) -> dict[st
         metrics["drain"] = await measure_drain(room, device_ids) | {"cpu_s": round(measure_cpu_s(service))}
         print(json.dumps(metrics), file=sys.stderr)
         async with subscribe_to_topic(room, "dpsplit/crossings/+", decode_payload=describe_message) as (_, messages):
+            edges = [psutil.Process(process.pid) for process in processes]
+            start_edge_cpu_s = measure_cpu_s(edges)
             start_s, start_cpu_s, start_io = time.monotonic(), measure_cpu_s(service), count_written_bytes(service)
             metrics["query_s"], metrics["burst_query_s"] = await asyncio.gather(
                 measure_queries(room, device_ids, options.duration), measure_bursts(room, device_ids, options)
@@ -470,6 +479,7 @@ async def measure_fleet(directory: Path, options: argparse.Namespace) -> dict[st
         metrics["service_memory_mb"] = sum(process.memory_info().rss for process in service) // 10**6
         metrics["service_written_mb_per_s"] = round((count_written_bytes(service) - start_io) / elapsed_s / 1e6, 1)
         print(json.dumps(metrics), file=sys.stderr)
+        metrics["edge_cores"] = round((measure_cpu_s(edges) - start_edge_cpu_s) / elapsed_s, 1)
         metrics["line_change_s"] = await measure_line_changes(room, device_ids, line_times)
         metrics["partition_count"] = count
         metrics["load_average"] = round(os.getloadavg()[0])

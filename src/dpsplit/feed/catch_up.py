@@ -28,6 +28,7 @@ from dpsplit.feed.count_writer import StoredReport
 from dpsplit.feed.hour_queue import HourQueue
 from dpsplit.feed.state_thread import StateThread
 from dpsplit.protocol.count_messages import (
+    COUNT_REPORT_INTERVAL_S,
     READ_COVERAGE,
     READ_HOUR,
     READ_INCIDENTS,
@@ -50,6 +51,7 @@ from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S
 from dpsplit.transport.runtime import Runtime
 
 _POLL_INTERVAL_S = 0.25
+_REPORT_MARGIN_S = 0.03  # after the time at which an edge expects its next report
 _GROUP_COMMIT_INTERVAL_S = 0.05
 _TARGET_COMMIT_BYTES = 2**19
 _MAX_QUERY_DELAY_S = 0.5
@@ -309,6 +311,7 @@ class CatchUp:
             progress.is_queried.clear()
             size_bytes, timeout_s = _BACKLOG_LIMITS if progress.remaining_count else _POLL_LIMITS
             start_s, is_ready = time.monotonic(), self._is_publisher_ready()
+            next_poll_s = start_s + _POLL_INTERVAL_S
             gaps = {key: item for key, item in self._thread.state.gaps.items() if key in numbers}
             unpublished = {key: item for key, item in self._thread.state.unpublished_numbers.items() if key in numbers}
             request = ReadReportsRequest(
@@ -333,6 +336,9 @@ class CatchUp:
             else:
                 progress.is_reachable, progress.remaining_count = True, response.remaining_count
                 progress.answered_at_s = time.monotonic()
+                if response.next_report_delay_s is not None and not response.transferred_reports:
+                    delay_s = min(response.next_report_delay_s, COUNT_REPORT_INTERVAL_S)
+                    next_poll_s = time.monotonic() + delay_s + _REPORT_MARGIN_S
                 self._thread.state.peer_grants.record_edge_grants(response.last_numbers, response.peer_grants)
                 transferred_keys, transferred_reports = [], response.transferred_reports
                 if transferred_reports and await self._submit_reports(endpoint.name, transferred_reports):
@@ -353,7 +359,7 @@ class CatchUp:
                     progress.read_at_s = start_s
                 self._signal_progress()
                 await asyncio.sleep(_GROUP_COMMIT_INTERVAL_S if progress.is_reachable else _POLL_INTERVAL_S)
-                await wait_with_timeout(progress.is_queried.wait(), -time.monotonic() % _POLL_INTERVAL_S)
+                await wait_with_timeout(progress.is_queried.wait(), next_poll_s - time.monotonic())
 
     async def _follow_peer(self, peer: Endpoint) -> NoReturn:
         """Fetch the peer's reports that no edge supplies. Copy the hours of those that it no longer relays."""

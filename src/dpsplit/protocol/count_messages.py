@@ -263,6 +263,7 @@ class ReadReportsResponse(Struct):
     last_numbers: dict[Count, Count] = {}  # by run that the edge still has
     peer_grants: list[GrantRange] = []  # of the other publishers
     first_unread_minute: Count = 0  # no report of `remaining_count` has counts of an earlier minute
+    next_report_delay_s: float | None = None  # after which the edge expects to have a further report
 
 
 class Coverage(Struct, array_like=True, gc=False):

@@ -47,6 +47,9 @@ _FLUSH_DURATION_S = COUNT_REPORT_INTERVAL_S + 3 * REPORT_INTERVAL_S
 # A camera reports one turn for under 70 s (detector/view_state.py), and a further turn only prolongs that state.
 _MAX_MOVE_DURATION_S = 72
 _MAX_CROSSING_DELAY_S = 1.8  # from a release to its report; counts are current within 2 s
+_MAX_EXPECTED_WRITE_DURATION_S = 0.1
+# With several partitions, a service gets nothing urgent in most intervals. A changed line waits this long at most.
+_MAX_SKIPPED_LIVENESS_COUNT = 2
 _MAX_LAYOUTS_AGE_S = 1e9  # that of an edge without layouts
 _EMPTY_LAYOUT = encode_message(CameraLayout())
 
@@ -81,6 +84,8 @@ class EdgeFeed:
         self._flag_history = FlagHistory()
         self._clock = EdgeClock(runtime.get_wall_time_s, time.monotonic)
         self._is_loaded = asyncio.Event()
+        self._report_due_at_s = 0.0  # the monotonic time at which the next or the current report is built
+        self._write_duration_s = 0.0
         self._loaded_at_s = time.monotonic()
         self._layout_ids = {_EMPTY_LAYOUT: 0}
         self._shape_names: dict[int, ShapeNames] = {}
@@ -142,7 +147,10 @@ class EdgeFeed:
         await self._is_loaded.wait()
         if request.partition not in self._list_partitions():  # its cameras' other services publish their crossings
             request = msgspec.structs.replace(request, can_publish=False)
-        return await self._outbox.read_reports(request)
+        next_report_s = self._report_due_at_s + self._write_duration_s  # of a report that this read may miss
+        response = await self._outbox.read_reports(request)
+        response.next_report_delay_s = max(0.0, next_report_s - time.monotonic())
+        return response
 
     def _list_partitions(self) -> list[Partition]:
         """Return the partitions whose services answer clients."""
@@ -207,21 +215,26 @@ class EdgeFeed:
         """The tracks of a slow camera lag by up to 1 s, so its crossings may need a report between two regular ones."""
         half_interval_s = COUNT_REPORT_INTERVAL_S / 2
         while True:
-            await asyncio.sleep(
-                (_REPORT_PHASE_S - time.monotonic() - self._clock.state.offset_s) % COUNT_REPORT_INTERVAL_S
-            )
+            delay_s = (_REPORT_PHASE_S - time.monotonic() - self._clock.state.offset_s) % COUNT_REPORT_INTERVAL_S
+            await self._sleep_until_report(time.monotonic() + delay_s)
             next_report_s = time.monotonic() + COUNT_REPORT_INTERVAL_S
             await self._write_report()
-            await asyncio.sleep(next_report_s - half_interval_s - time.monotonic())
+            await self._sleep_until_report(next_report_s - half_interval_s)
             if (
                 next_report_s + self._clock.state.offset_s - self._builder.oldest_crossing_time_s
                 > _MAX_CROSSING_DELAY_S
             ):
                 await self._write_report()
 
+    async def _sleep_until_report(self, time_s: float) -> None:
+        self._report_due_at_s = time_s
+        await asyncio.sleep(time_s - time.monotonic())
+
     async def _write_report(self) -> None:
+        start_s = time.monotonic()
         report = self._builder.take_report()
         await self._outbox.add_report(report, self._builder.build_tail(), self._encode_context())
+        self._write_duration_s = min(time.monotonic() - start_s, _MAX_EXPECTED_WRITE_DURATION_S)
 
     async def _serve_liveness(self, endpoint: Endpoint) -> None:
         partition = get_partition(endpoint)
@@ -266,6 +279,9 @@ class EdgeFeed:
                 subscription.add_devices(report.layout_checksums)
                 self._release_source(endpoint)
             await asyncio.sleep(sent_at_s + REPORT_INTERVAL_S - time.monotonic())
+            for _ in range(_MAX_SKIPPED_LIVENESS_COUNT if subscription.partition != ALL_CAMERAS else 0):
+                if not (subscription.unsent_ids or queue.is_urgent()):
+                    await asyncio.sleep(REPORT_INTERVAL_S)
 
     def _can_supply_layouts(self, endpoint: Endpoint) -> bool:
         partition = get_partition(endpoint)

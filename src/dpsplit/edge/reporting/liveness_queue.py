@@ -61,6 +61,11 @@ class LivenessQueue:
             self._frame_bytes += len(part)
         self._expire_frame_parts()
 
+    def is_urgent(self) -> bool:
+        """Return whether the next report must not be skipped."""
+        is_full = len(self._streams) >= _MAX_REPORT_STREAM_COUNT
+        return bool(is_full or self.has_failed or self.watched_device_ids or self._frame_parts)
+
     def take_streams(self) -> list[StreamLiveness]:
         return [self._streams.pop(name) for name in list(itertools.islice(self._streams, _MAX_REPORT_STREAM_COUNT))]
 

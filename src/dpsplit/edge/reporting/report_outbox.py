@@ -41,10 +41,11 @@ ResultT = TypeVar("ResultT")
 _logger = logging.getLogger(__name__)
 
 
-def _select_cameras(response: ReadReportsResponse, partition: Partition) -> None:
-    response.tail = select_partition(response.tail, partition)
+async def _select_cameras(response: ReadReportsResponse, partition: Partition) -> None:
+    response.tail = response.tail and select_partition(response.tail, partition)
     for report in (*response.reports, *response.late_reports, *response.transferred_reports):
         report.content = select_partition(report.content, partition)
+        await asyncio.sleep(0)  # a backlog must not block the control process
 
 
 class ReportOutbox:
@@ -137,8 +138,8 @@ class ReportOutbox:
         for run_id, number in *rights.get_granted_numbers().items(), *granted_numbers:
             last_numbers[run_id] = max(number, last_numbers.get(run_id, 0))
         response.last_numbers = last_numbers
-        if request.partition != ALL_CAMERAS and (response.reports or response.late_reports or keys):
-            await asyncio.to_thread(_select_cameras, response, request.partition)
+        if request.partition != ALL_CAMERAS:
+            await _select_cameras(response, request.partition)
         return response
 
     def close(self) -> None:
