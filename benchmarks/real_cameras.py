@@ -93,6 +93,10 @@ CAMERAS = {
         lines=_build_rows(0.5, left=0.15, right=0.95),
         line_counts=((0, 52),),
     ),
+    "plaza": RealCamera("ADL-Rundle-6.avi", 2, lines=_MOT_LINES),
+    "town_centre": RealCamera("TUD-Stadtmitte.avi", 2, lines=_MOT_LINES),
+    "station_walk": RealCamera("ETH-Bahnhof.avi", lines=_MOT_LINES),
+    "sunny_walk": RealCamera("ETH-Sunnyday.avi", lines=_MOT_LINES),
     "platform": RealCamera("WalkingPeople2.mp4", 2),
     "crossing": RealCamera("pedestrian.mp4", 2),
     "dark_yard": RealCamera("night.mp4", 2),
@@ -151,9 +155,15 @@ def compute_count_error(counted: Crossings, expected: Crossings) -> float:
 
 def load_crossings(data_directory: Path, name: str, first_index: int) -> Crossings:
     """Return the crossings from the frame `first_index` of `read_frames` on."""
-    camera, path = CAMERAS[name], data_directory / CAMERAS[name].file_name
+    camera = CAMERAS[name]
     if camera.line_counts or not camera.lines:
         return Crossings({key: int(count) for key, count in np.ndenumerate(camera.line_counts) if count})
+    return count_crossings([rows[:, 1:] for rows in load_trajectories(data_directory, name, first_index)], camera.lines)
+
+
+def load_trajectories(data_directory: Path, name: str, first_index: int) -> list[np.ndarray]:
+    """Return each labelled object's rows of (time_s, x, y), from the frame `first_index` of `read_frames` on."""
+    camera, path = CAMERAS[name], data_directory / CAMERAS[name].file_name
     if name == "pets":
         rows = _read_pets_rows(data_directory / PETS_ANNOTATION_NAME)
         frame_indexes, identities, points = rows[:, 0], rows[:, 1], rows[:, 2:4] + rows[:, 4:6] * (0, 0.5)
@@ -168,7 +178,9 @@ def load_crossings(data_directory: Path, name: str, first_index: int) -> Crossin
     is_scored = frame_indexes >= first_index * camera.frame_step - 1
     is_scored &= frame_indexes < MAX_DURATIONS_S[path.name] * read_frame_rate(path)
     points /= (frame.width, frame.height)
-    return count_crossings([points[is_scored & (identities == identity)] for identity in set(identities)], camera.lines)
+    points[:, 1] = points[:, 1].clip(0.001, 0.999)  # a near person's feet are below the picture, and cross its lines
+    rows = np.column_stack([frame_indexes / read_frame_rate(path), points])
+    return [rows[is_scored & (identities == identity)] for identity in np.unique(identities[is_scored])]
 
 
 def load_labels(data_directory: Path, name: str) -> dict[int, FrameLabels]:

@@ -1,7 +1,7 @@
 """`dpsplit counts`, `devices`, `acknowledge`, `lines` and `sign-in`."""
 
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, BinaryIO
+from typing import TYPE_CHECKING, Annotated, BinaryIO, Literal
 
 import typer
 
@@ -47,6 +47,10 @@ def print_counts(
     shape_name: Annotated[
         str | None, typer.Option("--line", "--zone", help="Only the line or zone of this name.")
     ] = None,
+    kind: Annotated[
+        Literal["track", "movement", "visit"] | None,
+        typer.Option(help="Instead of crossings and occupancy: objects seen, pairs of lines, or time in zones."),
+    ] = None,
     since: Annotated[str | None, typer.Option(help=f"{_TIME_HELP} By default, the start of the day.")] = None,
     until: Annotated[str | None, typer.Option(help="As --since. By default, now.")] = None,
     interval: Annotated[str, typer.Option(help="The length of a row's interval, such as 1m, 1h or 1d.")] = "15m",
@@ -73,6 +77,7 @@ def print_counts(
         is_summed=is_summed,
         is_total=is_total,
         shape_name=shape_name,
+        kind=kind,
     )
     report = CountReport(runtime, LabelReader(runtime), query, now_s)
 
@@ -103,6 +108,8 @@ def print_counts(
         print(f"wrote {row_count:,} rows to {csv_path}")
     if not row_count and conditions:
         print_note("no camera with all of these labels has counted anything")
+    elif not row_count and kind == "track":
+        print_note("no camera has been counted in this time")
     elif not row_count:
         print_note("nothing has been counted: draw lines on the page, or run `dpsplit lines import`")
 

@@ -42,7 +42,7 @@ def _merge_series(first: CountSeries, second: CountSeries) -> CountSeries:
 
     def rank_interval(series: CountSeries, index: int) -> tuple[float, bool, int]:
         value = series.values[index]
-        return (value or 0) if series.kind == "line" else 0, value is not None, series.observed_s[index]
+        return (value or 0) if series.kind != "zone" else 0, value is not None, series.observed_s[index]
 
     sources = [
         (index, second if rank_interval(second, index) > rank_interval(first, index) else first)
@@ -55,6 +55,7 @@ def _merge_series(first: CountSeries, second: CountSeries) -> CountSeries:
         values=[item.values[index] for index, item in sources],
         max_values=first.max_values
         and [item.max_values[index] if item.max_values else None for index, item in sources],
+        mean_dwell_s=[item.mean_dwell_s[index] for index, item in sources if item.mean_dwell_s],
         flagged_s=[item.flagged_s[index] if item.flagged_s else 0 for index, item in sources] if has_flags else [],
         flags=[item.flags[index] if item.flags else "" for index, item in sources] if has_flags else [],
     )

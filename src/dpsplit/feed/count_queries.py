@@ -20,16 +20,27 @@ from dpsplit.feed.hourly.files import HourlyDirectory, get_shard
 from dpsplit.feed.hourly.plans import QueryPlan, plan_query
 from dpsplit.feed.hourly.scans import HourlyScan
 from dpsplit.protocol import count_messages
-from dpsplit.protocol.camera_layout import DIRECTIONS
+from dpsplit.protocol.camera_layout import DIRECTIONS, MAX_ZONE_COUNT
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.control_room_messages import CountsRequest, CountsResponse
 from dpsplit.protocol.count_messages import FLAGS, KIND_MASK, SECONDS_KIND, SERIES_COUNT, ZONE_KIND, ShapeNames
-from dpsplit.protocol.count_sums import Measures, SeriesKey, SeriesSums, SumAccumulator, build_series, create_measures
+from dpsplit.protocol.count_sums import (
+    ALL_SERIES,
+    Measures,
+    SeriesFilter,
+    SeriesKey,
+    SeriesSums,
+    SumAccumulator,
+    build_series,
+    create_measures,
+)
 
 MAX_CAMERA_VALUE_COUNT = 5_000_000
 _PAGE_VALUE_COUNT = 400_000
 _PAGE_CAMERA_HOUR_COUNT = 2000
 _TYPICAL_SERIES_COUNT = 16
+# A record belongs to one row, so visits take their time from a copy of the occupancy, under this unused offset.
+_VISIT_TIME_OFFSET = count_messages.get_zone_series(MAX_ZONE_COUNT, 0) - count_messages.get_zone_series(0, 0)
 _STEPS_PER_S = 2**14  # multiples of a power of two add exactly, so a mean does not depend on the order of its sums
 
 # The encoded names of a layout's shapes, and the class names, under which some records were counted.
@@ -72,7 +83,7 @@ def query_counts(
     for device_id in device_ids[:max_device_count]:
         if page.count_values() >= _PAGE_VALUE_COUNT:
             break
-        page.add_camera(device_id, layouts.get(device_id, []), request.shape_name)
+        page.add_camera(device_id, layouts.get(device_id, []), SeriesFilter(request.shape_name, request.kinds))
         page_ids.append(device_id)
     sums = page.build_sums()
     if any(plan.files for plan in plans):
@@ -90,7 +101,7 @@ def _add_hourly_sums(
     for plan in plans:
         subjects = {device_id: device_id for device_id in device_ids if get_shard(device_id) in plan.shards}
         if subjects:
-            scan = HourlyScan(plan, subjects, shape_name=request.shape_name)
+            scan = HourlyScan(plan, subjects, series_filter=SeriesFilter(request.shape_name, request.kinds))
             accumulator.add_sums(scan.sum_periods(interval_count, max_value_count))
     subjects_by_row = [subject for subject, _ in accumulator.row_indexes]
     return accumulator.build_sums(sorted(range(len(subjects_by_row)), key=subjects_by_row.__getitem__))
@@ -147,7 +158,7 @@ class MinuteReader:
         device_ids: Sequence[str],
         boundaries: NDArray[np.int64],
         *,
-        shape_name: str | None = None,
+        series_filter: SeriesFilter = ALL_SERIES,
         has_current_layouts: bool = True,
     ) -> Iterator[tuple[SeriesSums, NDArray[np.intp]]]:
         """Yield the sums of some cameras at a time, for the intervals that have records, with those intervals' indexes.
@@ -165,7 +176,7 @@ class MinuteReader:
             page = _Page(records, class_sets, np.append(boundaries[interval_indexes], boundaries[-1]))
             for device_id, items in layouts.items():
                 items = items if has_current_layouts else [(layout_id, names, 0) for layout_id, names, _ in items]
-                page.add_camera(device_id, items, shape_name)
+                page.add_camera(device_id, items, series_filter)
             yield page.build_sums(), interval_indexes
 
 
@@ -183,11 +194,13 @@ def _read_layouts(connection: sqlite3.Connection, device_ids: list[str]) -> dict
 
 
 @functools.lru_cache(maxsize=1024)
-def _build_plan(sources: tuple[_Source, ...], shape_name: str | None) -> _Plan:
+def _build_plan(sources: tuple[_Source, ...], series_filter: SeriesFilter) -> _Plan:
     members: dict[SeriesKey, dict[int, list[int]]] = {}  # the series of each row, by the index of its source
+    shape_name = series_filter.shape_name
     for source_index, (content, class_names) in enumerate(sources):
         for key, series in _list_series(decode_message(content, ShapeNames), class_names):
-            if shape_name is None or normalize_name(shape_name) == normalize_name(key.name):
+            is_named = shape_name is None or normalize_name(shape_name) == normalize_name(key.name)
+            if is_named and key.kind in series_filter.kinds:
                 members.setdefault(key, {}).setdefault(source_index, []).append(series)
     groups = list(dict.fromkeys(map(tuple, members.values())))
     source_rows = [
@@ -210,13 +223,29 @@ def _merge_spellings(names: tuple[str, ...]) -> tuple[str, ...]:
 
 def _list_series(names: ShapeNames, class_names: tuple[str, ...]) -> Iterator[tuple[SeriesKey, int]]:
     classes = list(enumerate(map(normalize_name, class_names)))
-    names = ShapeNames(_merge_spellings(names.lines), _merge_spellings(names.zones))
+    names = ShapeNames(_merge_spellings(names.lines), _merge_spellings(names.zones), names.has_events)
     for (line_index, line), (class_index, class_name) in itertools.product(enumerate(names.lines), classes):
         for direction_index, direction in enumerate(DIRECTIONS):
             series = count_messages.get_line_series(line_index, class_index, direction_index)
             yield SeriesKey("line", line, class_name, direction), series
     for (zone_index, zone), (class_index, class_name) in itertools.product(enumerate(names.zones), classes):
         yield SeriesKey("zone", zone, class_name, None), count_messages.get_zone_series(zone_index, class_index)
+    if names.has_events:
+        yield from _list_event_series(names, classes[: count_messages.MAX_EVENT_CLASS_COUNT])
+
+
+def _list_event_series(names: ShapeNames, classes: list[tuple[int, str]]) -> Iterator[tuple[SeriesKey, int]]:
+    get_series = count_messages.get_event_series
+    for class_index, class_name in classes:
+        yield SeriesKey("track", "", class_name, None), get_series(count_messages.TRACK_EVENT, class_index)
+    for (first_index, first), (second_index, second) in itertools.permutations(enumerate(names.lines), 2):
+        for class_index, class_name in classes:
+            series = get_series(count_messages.MOVEMENT_EVENT, class_index, first_index, second_index)
+            yield SeriesKey("movement", first, class_name, second), series
+    for (zone_index, zone), (class_index, class_name) in itertools.product(enumerate(names.zones), classes):
+        key = SeriesKey("visit", zone, class_name, None)
+        yield key, get_series(count_messages.VISIT_EVENT, class_index, zone_index)
+        yield key, count_messages.get_zone_series(zone_index, class_index) + _VISIT_TIME_OFFSET
 
 
 class _Page:
@@ -241,7 +270,7 @@ class _Page:
     def count_values(self) -> int:
         return len(self._rows) * (len(self._boundaries) - 1)
 
-    def add_camera(self, device_id: str, layouts: list[tuple[int, bytes, int]], shape_name: str | None) -> None:
+    def add_camera(self, device_id: str, layouts: list[tuple[int, bytes, int]], series_filter: SeriesFilter) -> None:
         """The current layout is always a source, so that its series appear as missing if nothing was observed."""
         sources: list[tuple[int | None, _Source]] = []
         for layout_id, names, is_current in layouts:
@@ -249,7 +278,7 @@ class _Page:
             sources += [(source, (names, self._class_sets[class_set_id])) for source, class_set_id in items]
             if is_current and self._class_sets and not items:
                 sources.append((None, (names, next(reversed(self._class_sets.values())))))
-        plan, interval_count = _build_plan(tuple(item for _, item in sources), shape_name), len(self._boundaries) - 1
+        plan, interval_count = _build_plan(tuple(item for _, item in sources), series_filter), len(self._boundaries) - 1
         if len(plan.keys) * interval_count > MAX_CAMERA_VALUE_COUNT:
             raise InvalidInputError(
                 f"{device_id} has {len(plan.keys)} series of {interval_count:,} intervals, and a query returns at most "
@@ -272,7 +301,6 @@ class _Page:
         seconds, minutes = self._sum_seconds()
         (totals, peaks), object_seconds = self._sum_rows(minutes)
         device_ids, keys, groups = map(list, zip(*self._rows, strict=True))
-        totals[[key.kind == "zone" for key in keys]] = 0  # objects summed over frames, which depend on the frame rate
         return SeriesSums(device_ids, keys, Measures(totals, peaks, object_seconds, *seconds[:, groups]))
 
     def _find_intervals(self, minutes: NDArray[np.integer]) -> NDArray[np.intp]:
@@ -281,16 +309,25 @@ class _Page:
     def _sum_rows(self, minutes: _Minutes) -> tuple[NDArray[np.int64], NDArray[np.float64]]:
         """Return the totals and the peaks, and the zones' objects summed over time, by row and interval."""
         records, interval_count = self._records, len(self._boundaries) - 1
+        sources = self._record_sources
+        if any(key.kind == "visit" for _, key, _ in self._rows):
+            (zone_indexes,) = (records["series"] & KIND_MASK == ZONE_KIND).nonzero()
+            copies = records.take(zone_indexes)
+            copies["series"] += _VISIT_TIME_OFFSET
+            copies["peak"] = 0
+            records = join_records([records.tobytes(), copies.tobytes()])
+            sources = np.concatenate([sources, sources[zone_indexes]])
         order = np.argsort(keys := np.array([*self._series_keys, 2**62]))
-        record_keys = self._record_sources * SERIES_COUNT + records["series"]
+        record_keys = sources * SERIES_COUNT + records["series"]
         positions = order[keys[order].searchsorted(record_keys)]
         # The last row takes the records of unselected series.
         rows = np.where(keys[positions] == record_keys, np.array([*self._series_rows, 0])[positions], len(self._rows))
         indexes = rows * interval_count + self._find_intervals(records["minute"])
         sums = np.zeros((2, (len(self._rows) + 1) * interval_count), np.int64)
-        np.add.at(sums[0], indexes, records["total"].astype(np.int64))
+        is_occupancy = records["series"] & KIND_MASK == ZONE_KIND  # its total depends on the frame rate
+        np.add.at(sums[0], indexes, records["total"].astype(np.int64) * ~is_occupancy)
         np.maximum.at(sums[1], indexes, records["peak"].astype(np.int64))
-        (selected,) = ((records["series"] & KIND_MASK == ZONE_KIND) & (rows < len(self._rows))).nonzero()
+        (selected,) = (is_occupancy & (rows < len(self._rows))).nonzero()
         minute_keys = (
             np.array([group for _, _, group in self._rows])[rows[selected]] << 32 | records["minute"][selected]
         )

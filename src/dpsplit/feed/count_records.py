@@ -31,7 +31,8 @@ Records = NDArray[np.void]
 
 def compute_layout_id(device_id: str, names: ShapeNames) -> int:
     """Identifiers follow from content, so that services and backups agree on them."""
-    return int.from_bytes(hashlib.sha256(encode_message((device_id, names))).digest()[:8]) >> 1
+    content = names if names.has_events else (names.lines, names.zones)
+    return int.from_bytes(hashlib.sha256(encode_message((device_id, content))).digest()[:8]) >> 1
 
 
 def compute_class_set_id(class_names: Sequence[str]) -> int:

@@ -21,6 +21,7 @@ from dpsplit.feed.move_flags import Interval, build_move_flags
 from dpsplit.feed.report_gaps import ReportGaps
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.count_messages import (
+    FIRST_EVENT_SERIES,
     MAX_DEFERRED_REPORT_COUNT,
     OBSERVATION_SERIES,
     CountReport,
@@ -42,7 +43,7 @@ _logger = logging.getLogger(__name__)
 
 
 class StoredReport(NamedTuple):
-    report: CountReport  # without the crossings that another session had supplied
+    report: CountReport  # without objects' events, and without the crossings that another session had supplied
     source: NumberedReport
 
 
@@ -182,6 +183,7 @@ class CountWriter:
             ]
             reported = np.concatenate([reported, np.array(corrections, reported.dtype)])
             report = report._replace(crossings=report.crossings[~is_duplicate])
+        report = report._replace(crossings=report.crossings.compress(report.crossings["series"] < FIRST_EVENT_SERIES))
         records, indexes = np.empty(len(reported), RECORD_DTYPE), reported["stream_index"].astype(np.intp)
         for name in ("series", "total", "peak"):
             records[name] = reported[name]

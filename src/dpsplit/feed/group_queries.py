@@ -10,7 +10,7 @@ from dpsplit.feed.count_queries import MinuteReader, check_boundaries, list_came
 from dpsplit.feed.hourly.files import HourlyDirectory, get_shard
 from dpsplit.feed.hourly.plans import QueryPlan, plan_query
 from dpsplit.feed.hourly.scans import HourlyScan
-from dpsplit.protocol.count_sums import GroupSums, SeriesKey, SumAccumulator, merge_shape
+from dpsplit.protocol.count_sums import GroupSums, SeriesFilter, SeriesKey, SumAccumulator, merge_shape
 from dpsplit.protocol.sum_messages import MAX_SUM_VALUE_COUNT, SumsRequest, SumsResponse, encode_sums
 
 # Either takes some seconds, which keeps a page well within its call's timeout.
@@ -70,10 +70,11 @@ def _add_cameras(
     subjects: Mapping[str, str],
 ) -> dict[tuple[str, SeriesKey], tuple[int, int]]:
     """Add the cameras of `subjects`, and return each row's number of cameras and of series."""
+    series_filter = SeriesFilter(request.shape_name, request.kinds)
     member_ids: list[str] = []
     member_keys: list[SeriesKey] = []
     batches = MinuteReader(connection, [plan]).sum_cameras(
-        list(subjects), np.array(request.boundaries), shape_name=request.shape_name
+        list(subjects), np.array(request.boundaries), series_filter=series_filter
     )
     for sums, interval_indexes in batches:
         member_ids += sums.subjects
@@ -83,6 +84,6 @@ def _add_cameras(
             keys = list(map({key: merge_shape(key) for key in set(keys)}.__getitem__, keys))
         group_sums = sums._replace(subjects=list(map(subjects.__getitem__, sums.subjects)), keys=keys)
         accumulator.add_sums(group_sums, interval_indexes)
-    scan = HourlyScan(plan, subjects, shape_name=request.shape_name, merges_shapes=request.merges_shapes)
+    scan = HourlyScan(plan, subjects, series_filter=series_filter, merges_shapes=request.merges_shapes)
     accumulator.add_sums(scan.sum_periods(len(request.boundaries) - 1, MAX_SUM_VALUE_COUNT))
     return scan.count_members(member_ids, member_keys)

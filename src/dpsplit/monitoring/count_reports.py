@@ -16,9 +16,17 @@ from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.spreadsheets import escape_cell
 from dpsplit.monitoring import counts
 from dpsplit.monitoring.cameras import fetch_cameras
-from dpsplit.monitoring.counts import CountRow
+from dpsplit.monitoring.counts import CountRow, EventRow
 from dpsplit.protocol import labels
-from dpsplit.protocol.control_room_messages import MAX_INTERVAL_COUNT, CamerasRequest, CountsRequest, CountsResponse
+from dpsplit.protocol.control_room_messages import (
+    DEFAULT_SERIES_KINDS,
+    MAX_INTERVAL_COUNT,
+    CamerasRequest,
+    CountsRequest,
+    CountsResponse,
+    EventKind,
+    SeriesKind,
+)
 from dpsplit.protocol.count_sums import GroupSums, build_series
 from dpsplit.protocol.feed_messages import SmallCount
 from dpsplit.protocol.sum_messages import SumsRequest
@@ -28,7 +36,6 @@ MAX_GROUP_KEY_COUNT = 8
 MAX_REPORT_ROW_COUNT = 500_000  # of a document in memory
 # What a document may cost each partition, as cameras times the hours that are summed from minutes.
 MAX_MINUTE_CAMERA_HOUR_COUNT = 400_000
-SUM_COLUMNS = (*CountRow.__struct_fields__[1:], "camera_count")
 _CALL_VALUE_COUNT = 500_000  # of the groups that one call sums, if they have `_TYPICAL_SERIES_COUNT` rows each
 _TYPICAL_SERIES_COUNT = 16
 
@@ -43,13 +50,14 @@ class CountQuery(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     is_summed: bool = False
     is_total: bool = False
     shape_name: str | None = None
+    kind: EventKind | None = None  # None selects lines and zones
 
 
 class RowPage(NamedTuple):
     """Some rows, which are not yet built."""
 
     row_count: int
-    list_rows: Callable[[], Sequence[CountRow | dict[str, Any]]]
+    list_rows: Callable[[], Sequence[CountRow | EventRow | dict[str, Any]]]
     format_csv: Callable[[], bytes]
 
 
@@ -77,9 +85,13 @@ class CountReport:
         if len(self._group_keys) > MAX_GROUP_KEY_COUNT:
             raise InvalidInputError(f"a query groups by at most {MAX_GROUP_KEY_COUNT} keys, got {len(query.group_by)}")
         self._is_summed = bool(query.group_by or query.is_summed or query.is_total)
-        self.columns: Sequence[str] = CountRow.__struct_fields__
+        if query.kind == "track" and query.shape_name is not None:
+            raise InvalidInputError(f"the kind track has no line or zone, got {query.shape_name!r}")
+        self._kinds: tuple[SeriesKind, ...] = (query.kind,) if query.kind else DEFAULT_SERIES_KINDS
+        self.columns: Sequence[str] = (EventRow if query.kind else CountRow).__struct_fields__
         if self._is_summed:
-            self.columns = (*name_label_columns(self._group_keys, SUM_COLUMNS), *SUM_COLUMNS)
+            sum_columns = (*self.columns[1:], "camera_count")
+            self.columns = (*name_label_columns(self._group_keys, sum_columns), *sum_columns)
 
     def format_csv_header(self) -> bytes:
         """The byte order mark makes spreadsheets read the file as UTF-8."""
@@ -134,15 +146,20 @@ class CountReport:
         return await asyncio.to_thread(table.select_devices, self._selector, list(candidate_ids))
 
     async def _fetch_camera_pages(self, device_ids: list[str] | None) -> AsyncIterator[RowPage]:
-        request = CountsRequest(self._query.boundaries, shape_name=self._query.shape_name)
+        request = CountsRequest(self._query.boundaries, shape_name=self._query.shape_name, kinds=self._kinds)
         async for response in counts.fetch_counts(self._runtime, request, device_ids=device_ids):
             yield self._build_camera_page(response)
 
     def _build_camera_page(self, response: CountsResponse) -> RowPage:
+        def format_rows() -> bytes:
+            if self._query.kind:
+                return format_csv(map(structs.astuple, counts.generate_rows(response, *self._row_arguments)))
+            return counts.format_csv_rows(response, *self._row_arguments)
+
         return RowPage(
             len(response.series) * (len(self._query.boundaries) - 1),
             lambda: list(counts.generate_rows(response, *self._row_arguments)),
-            lambda: counts.format_csv_rows(response, *self._row_arguments),
+            format_rows,
         )
 
     async def _fetch_group_pages(self, table: LabelTable, device_ids: list[str] | None) -> AsyncIterator[RowPage]:
@@ -171,6 +188,7 @@ class CountReport:
                 query.shape_name,
                 query.is_total,
                 max_minute_camera_hour_count=self._max_minute_camera_hour_count,
+                kinds=self._kinds,
             )
             result = await fetch_group_sums(self._runtime, request)
             has_series = has_series or bool(result.sums.keys)

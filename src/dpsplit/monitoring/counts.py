@@ -18,6 +18,7 @@ from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.pki.enrollment import check_name
 from dpsplit.protocol.control_room_messages import (
+    DEFAULT_SERIES_KINDS,
     MAX_INTERVAL_COUNT,
     MAX_PAGE_SIZE,
     CountSeries,
@@ -49,6 +50,23 @@ class CountRow(Struct, gc=False):
     missing_s: int
     flagged_s: int  # the part of `observed_s` whose counts are unreliable
     flags: str  # the reasons for flagged or missing time
+
+
+class EventRow(Struct, gc=False):
+    """The tracks of a camera, the movements from `line` to `to_line`, or the visits to `zone`. See CountRow."""
+
+    device_id: str
+    start: str
+    line: str | None
+    to_line: str | None
+    zone: str | None
+    class_name: str
+    count: float | None
+    mean_dwell_s: float | None
+    observed_s: int
+    missing_s: int
+    flagged_s: int
+    flags: str
 
 
 # The byte order mark makes spreadsheets read the file as UTF-8.
@@ -219,7 +237,7 @@ async def _fetch_pages(runtime: Runtime, request: CountsRequest) -> AsyncIterato
 
 def generate_rows(
     response: CountsResponse, boundaries: list[int], now_s: float, utc_offsets_minutes: tuple[int, ...] | None = None
-) -> Iterator[CountRow]:
+) -> Iterator[CountRow | EventRow]:
     """Yield rows by camera, then by time."""
     starts, durations_s = describe_intervals(tuple(boundaries), int(now_s), utc_offsets_minutes)
     for _, group in itertools.groupby(response.series, lambda series: series.device_id):
@@ -227,6 +245,20 @@ def generate_rows(
         for index, (start, duration_s) in enumerate(zip(starts, durations_s, strict=True)):
             for series, observed_s, flagged_s, flags in camera_series:
                 value, is_line = series.values[index], series.kind == "line"
+                times = observed_s[index], max(0, duration_s - observed_s[index]), flagged_s[index], flags[index]
+                if series.kind not in DEFAULT_SERIES_KINDS:
+                    yield EventRow(
+                        series.device_id,
+                        start,
+                        series.name if series.kind == "movement" else None,
+                        series.direction,
+                        series.name if series.kind == "visit" else None,
+                        series.class_name,
+                        value,
+                        series.mean_dwell_s[index] if series.mean_dwell_s else None,
+                        *times,
+                    )
+                    continue
                 yield CountRow(
                     series.device_id,
                     start,
@@ -237,17 +269,14 @@ def generate_rows(
                     value if is_line else None,
                     None if is_line else value,
                     series.max_values[index] if series.max_values else None,
-                    observed_s[index],
-                    max(0, duration_s - observed_s[index]),
-                    flagged_s[index],
-                    flags[index],
+                    *times,
                 )
 
 
 def format_csv_rows(
     response: CountsResponse, boundaries: list[int], now_s: float, utc_offsets_minutes: tuple[int, ...] | None = None
 ) -> bytes:
-    """Return the rows of `generate_rows`. Cells that repeat are formatted once, which is several times faster."""
+    """Return the rows of lines and zones. Cells that repeat are formatted once, which is several times faster."""
     starts, durations_s = describe_intervals(tuple(boundaries), int(now_s), utc_offsets_minutes)
     lines: list[str] = []
     for device_id, group in itertools.groupby(response.series, lambda series: series.device_id):

@@ -36,6 +36,11 @@ AlertKind = Literal[
 PageSize = Annotated[int, Meta(ge=0, le=MAX_PAGE_SIZE)]
 
 
+EventKind = Literal["track", "movement", "visit"]
+SeriesKind = Literal["line", "zone", EventKind]
+DEFAULT_SERIES_KINDS: tuple[SeriesKind, ...] = ("line", "zone")
+
+
 class CountsRequest(Struct, frozen=True):
     """Interval i is from `boundaries[i]` to `boundaries[i + 1]`, in minutes since the Unix epoch."""
 
@@ -45,21 +50,23 @@ class CountsRequest(Struct, frozen=True):
     first_device_id: str = ""
     is_merged: bool = False  # the caller merges several services' answers, so this one need not be current
     device_ids: Annotated[list[Name], Meta(max_length=MAX_PAGE_SIZE)] | None = None  # restricts "every device"
+    kinds: tuple[SeriesKind, ...] = DEFAULT_SERIES_KINDS
 
 
 class CountSeries(Struct):
-    """One value per interval: a line's crossings, or a zone's mean occupancy. It is None where nothing was observed."""
+    """One value per interval: a zone's mean occupancy, or else a count. It is None where nothing was observed."""
 
     device_id: str
-    kind: Literal["line", "zone"]
-    name: str
+    kind: SeriesKind
+    name: str  # of the line, the zone or a movement's first line; empty for tracks
     class_name: str
-    direction: str | None
+    direction: str | None  # of a line; for a movement, the name of its second line
     observed_s: list[int]
     values: list[int | float | None]
     max_values: list[int | None] | None  # of a zone
     flagged_s: list[int] = []  # the observed seconds in which counts are unreliable; empty if no interval has a flag
     flags: list[str] = []  # likewise: the reasons for flagged or missing time, separated by spaces
+    mean_dwell_s: list[float | None] = []  # of visits; None without any
 
 
 class CountsResponse(Struct):

@@ -10,6 +10,7 @@ A count is a record of (series, total, peak) for one camera and minute:
 | flags' ends | bit i: FLAGS[i] has ended         | 0                                           |
 | a line      | crossings                         | 0                                           |
 | a zone      | objects, summed over those frames | the most objects in one frame               |
+| an event    | tracks, visits or movements       | 0                                           |
 """
 
 import secrets
@@ -54,9 +55,13 @@ TEMPORARY_FLAGS = ("covered", "crowded", "low_level", "low_frame_rate", "weak_tr
 OBSERVATION_SERIES = 0
 MOVE_SERIES = 63 << 2
 FIRST_FLAG_END_SERIES = 64 << 2  # one series follows for each further second of the minute
-SERIES_COUNT = 1 << 14
+FIRST_EVENT_SERIES = 1 << 14
+SERIES_COUNT = 1 << 15
+MAX_EVENT_CLASS_COUNT = 32  # later classes have no series of events
 # The low two bits of a series are its kind: seconds, forward crossings, backward crossings, or occupancy.
 KIND_MASK, SECONDS_KIND, ZONE_KIND = 3, 0, 3
+# An object has appeared, has entered a zone, or has crossed a second line.
+TRACK_EVENT, VISIT_EVENT, MOVEMENT_EVENT = range(3)
 
 # A stream's crossings derive from its range of sequences.
 STREAM_DTYPE = np.dtype(
@@ -67,6 +72,7 @@ STREAM_DTYPE = np.dtype(
 )
 REPORTED_RECORD_DTYPE = np.dtype([("stream_index", "<u4"), ("series", "<i2"), ("total", "<i4"), ("peak", "<i8")])
 # A track passed a line between the releases `first_sequence` and `sequence`, `time_ms` after its minute began.
+# Rows from FIRST_EVENT_SERIES on are objects' events, which are stored once by the same rule.
 CROSSING_DTYPE = np.dtype(
     [
         *(("stream_index", "<u4"), ("series", "<i2"), ("first_sequence", "<i8"), ("sequence", "<i8")),
@@ -105,15 +111,29 @@ def get_zone_series(zone_index: int, class_index: int) -> int:
     return class_index << 6 | zone_index << 2 | ZONE_KIND
 
 
+def get_event_series(kind: int, class_index: int, shape_index: int = 0, second_line_index: int = 0) -> int:
+    """`shape_index` is a visit's zone or a movement's first line. The series add as those of crossings do.
+
+    A movement has two different lines, which leaves the pairs of equal indexes for tracks and visits.
+    """
+    if kind == VISIT_EVENT:
+        shape_index = second_line_index = 1 + shape_index
+    pair_index = shape_index * MAX_LINE_COUNT + second_line_index
+    return FIRST_EVENT_SERIES | class_index << 9 | pair_index // 2 << 2 | 1 + pair_index % 2
+
+
 class ShapeNames(Struct, frozen=True, array_like=True):
     """The part of a layout that counts refer to."""
 
     lines: Annotated[tuple[ShapeName, ...], Meta(max_length=MAX_LINE_COUNT)]
     zones: Annotated[tuple[ShapeName, ...], Meta(max_length=MAX_ZONE_COUNT)]
+    has_events: bool = False  # false in stored counts from before edges found events, whose time is then missing
 
 
 def get_shape_names(layout: CameraLayout) -> ShapeNames:
-    return ShapeNames(tuple(line.name for line in layout.lines), tuple(zone.name for zone in layout.zones))
+    return ShapeNames(
+        tuple(line.name for line in layout.lines), tuple(zone.name for zone in layout.zones), has_events=True
+    )
 
 
 def encode_camera(device_id: str, names: ShapeNames) -> bytes:

@@ -1,13 +1,13 @@
 """Sums of counts in a form that can be added further, over time and over cameras, and their final values."""
 
 from collections.abc import Iterator, Sequence
-from typing import Any, Literal, NamedTuple
+from typing import Any, NamedTuple, get_args
 
 import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.protocol.control_room_messages import CountSeries
+from dpsplit.protocol.control_room_messages import CountSeries, SeriesKind
 from dpsplit.protocol.count_messages import FLAGS
 
 MERGED_NAME = "*"  # of a total over all lines or zones
@@ -16,8 +16,18 @@ _FLAG_TEXTS = np.array(
 )
 
 
+class SeriesFilter(NamedTuple):
+    shape_name: str | None = None
+    kinds: tuple[SeriesKind, ...] = get_args(SeriesKind)
+
+
+ALL_SERIES = SeriesFilter()
+
+
 class SeriesKey(NamedTuple):
-    kind: Literal["line", "zone"]
+    """The fields are those of a CountSeries."""
+
+    kind: SeriesKind
     name: str
     class_name: str
     direction: str | None
@@ -26,9 +36,9 @@ class SeriesKey(NamedTuple):
 class Measures(NamedTuple):
     """Arrays by row and interval. `peak` combines by maximum, `flag_bits` by union, and the others by addition."""
 
-    total: NDArray[np.int64]  # crossings
+    total: NDArray[np.int64]  # crossings, tracks, movements or visits
     peak: NDArray[np.int64]  # the most objects in one frame
-    object_seconds: NDArray[np.float64]  # a zone's objects, integrated over `sampled_s`
+    object_seconds: NDArray[np.float64]  # of a zone and of its visits: its objects, integrated over `sampled_s`
     observed_s: NDArray[np.int64]
     sampled_s: NDArray[np.int64]  # the observed seconds of minutes that have frames
     flagged_s: NDArray[np.int64]
@@ -116,21 +126,27 @@ def check_value_count(value_count: float, max_value_count: int) -> None:
 def build_series(sums: SeriesSums) -> Iterator[CountSeries]:
     """Yield each row's final values. They are None where nothing was observed."""
     measures = sums.measures
-    is_line = np.array([key.kind == "line" for key in sums.keys], np.bool_)
-    totals = measures.total[is_line]
+    is_count = np.array([key.kind != "zone" for key in sums.keys], np.bool_)
+    totals = measures.total[is_count]
     # A crossing arrives some seconds before its observed time.
-    counts = iter(_list_values(totals, (measures.observed_s[is_line] > 0) | (totals > 0)))
-    sampled_s = measures.sampled_s[~is_line]
-    means = (measures.object_seconds[~is_line] / np.maximum(sampled_s, 1)).round(3)
-    zones = zip(_list_values(means, sampled_s > 0), _list_values(measures.peak[~is_line], sampled_s > 0), strict=True)
+    counts = iter(_list_values(totals, (measures.observed_s[is_count] > 0) | (totals > 0)))
+    sampled_s = measures.sampled_s[~is_count]
+    means = (measures.object_seconds[~is_count] / np.maximum(sampled_s, 1)).round(3)
+    zones = zip(_list_values(means, sampled_s > 0), _list_values(measures.peak[~is_count], sampled_s > 0), strict=True)
     observed_lists = measures.observed_s.tolist()
     flag_lists = {
         row: (measures.flagged_s[row].tolist(), _FLAG_TEXTS[measures.flag_bits[row]].tolist())
         for row in np.flatnonzero(measures.flag_bits.any(1)).tolist()
     }
     for row, (subject, key) in enumerate(zip(sums.subjects, sums.keys, strict=True)):
-        values, max_values = (next(counts), None) if key.kind == "line" else next(zones)
-        yield CountSeries(subject, *key, observed_lists[row], values, max_values, *flag_lists.get(row, ()))
+        values, max_values = (next(counts), None) if key.kind != "zone" else next(zones)
+        series = CountSeries(subject, *key, observed_lists[row], values, max_values, *flag_lists.get(row, ()))
+        if key.kind == "visit":  # Little's law, which needs no visit to be followed from its start to its end
+            dwell_s = measures.object_seconds[row] / np.maximum(measures.total[row], 1)
+            series.mean_dwell_s = _list_values(
+                dwell_s.round(2), (measures.total[row] > 0) & (measures.sampled_s[row] > 0)
+            )
+        yield series
 
 
 def _list_values(values: NDArray[Any], is_observed: NDArray[np.bool_]) -> list[Any]:

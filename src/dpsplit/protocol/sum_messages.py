@@ -5,7 +5,7 @@ from typing import Annotated, Any
 import numpy as np
 from msgspec import Meta, Struct
 
-from dpsplit.protocol.control_room_messages import MAX_INTERVAL_COUNT
+from dpsplit.protocol.control_room_messages import DEFAULT_SERIES_KINDS, MAX_INTERVAL_COUNT, SeriesKind
 from dpsplit.protocol.count_sums import GroupSums, Measures, SeriesKey, SeriesSums, get_measure_dtype
 from dpsplit.protocol.feed_messages import SmallCount
 from dpsplit.protocol.identity import Role
@@ -28,6 +28,7 @@ class SumsRequest(Struct, frozen=True):
     merges_shapes: bool = False  # also sum over names and directions, which leaves one row per kind and class
     first_device_id: str = ""  # a response's `next_device_id`
     max_minute_camera_hour_count: Count | None = None  # refuse more cameras times hours that no file supplies
+    kinds: tuple[SeriesKind, ...] = DEFAULT_SERIES_KINDS
 
 
 class SumsResponse(Struct):

@@ -8,7 +8,7 @@ import numpy as np
 
 from dpsplit.detector.frames import Letterbox
 from dpsplit.protocol.camera_layout import MAX_LINE_COUNT, MAX_ZONE_COUNT, MAX_ZONE_POINT_COUNT, CameraLayout, Point
-from dpsplit.tracking import gaps, splits
+from dpsplit.tracking import gaps, objects, splits
 from dpsplit.tracking.bits import iterate_bits
 from dpsplit.tracking.compilation import Array, Record, compile_cached, compile_inline
 from dpsplit.tracking.lines import compute_distance
@@ -92,11 +92,14 @@ class Counts(NamedTuple):
 
     crossings: Array
     occupants: Array
+    events: Array  # objects.EVENT_DTYPE
 
 
 class CounterArrays(NamedTuple):
     layouts: Array  # by session
     paths: Array  # by session and slot
+    scenes: Array  # by session
+    objects: Array  # by session and index
 
 
 class TrackCounter:
@@ -105,18 +108,25 @@ class TrackCounter:
     def __init__(self, session_count: int) -> None:
         self._layouts = np.zeros(session_count, _LAYOUT_DTYPE)
         self._paths = np.zeros((session_count, MAX_TRACK_COUNT), _PATH_DTYPE)
-        self.arrays = CounterArrays(self._layouts, self._paths)
+        self.arrays = CounterArrays(self._layouts, self._paths, *objects.allocate_objects(session_count))
         self._output = allocate_counts()
 
     def clear_layout(self, session_id: int) -> None:
         """Remove the session's lines and zones, and touch its pages, so that their faults delay no frame."""
-        clear_row(self._layouts, session_id)
-        clear_row(self._paths, session_id)
+        for array in self.arrays:
+            clear_row(array, session_id)
+
+    def mark_takeover(self, session_id: int) -> None:
+        """Declare that another session has reported the objects that are in view at the next frame."""
+        scene = self.arrays.scenes[session_id]
+        scene["object_bits"] = scene["has_started"] = 0
+        scene["is_takeover"] = True
 
     def set_layout(self, session_id: int, layout: CameraLayout, letterbox: Letterbox) -> None:
         """Replace the session's lines and zones, and forget the sides on which its tracks were."""
         record, sides = self._layouts[session_id], []
         record["frame_count"] = 0
+        self.arrays.scenes["has_new_zones"][session_id] = True
         for index, line in enumerate(layout.lines):
             (x0, y0), (x1, y1) = _map_points(line.points, letterbox)
             length = math.hypot(x1 - x0, y1 - y0) + 1e-9
@@ -137,11 +147,12 @@ class TrackCounter:
         old_counts = record["frame_count"], record["slot_bits"]
         self.set_layout(session_id, layout, letterbox)
         lines = record["lines"][: record["line_count"]].tolist()
-        if not any(line in old_lines for line in lines):
-            return
-        record["frame_count"], record["slot_bits"] = old_counts
-        old_indexes = np.array([old_lines.index(line) if line in old_lines else -1 for line in lines])
-        _reindex_lines(paths, record["lines"][: len(lines)], old_indexes)
+        old_indexes = np.array([old_lines.index(line) if line in old_lines else -1 for line in lines], np.intp)
+        if old_lines:
+            objects.reindex_lines(self.arrays.objects[session_id], old_indexes)
+        if (old_indexes >= 0).any():
+            record["frame_count"], record["slot_bits"] = old_counts
+            _reindex_lines(paths, record["lines"][: len(lines)], old_indexes)
 
     def count_frames(self, tracked: TrackedFrames, is_counted: Array = None) -> Counts:
         """Take every frame that the head outputs, in order. `is_counted` may select some of them."""
@@ -155,7 +166,11 @@ class TrackCounter:
 
 
 def allocate_counts() -> Counts:
-    return Counts(np.empty(2 * MAX_FRAME_ROW_COUNT, CROSSING_DTYPE), np.empty(2 * MAX_FRAME_ROW_COUNT, OCCUPANT_DTYPE))
+    return Counts(
+        np.empty(2 * MAX_FRAME_ROW_COUNT, CROSSING_DTYPE),
+        np.empty(2 * MAX_FRAME_ROW_COUNT, OCCUPANT_DTYPE),
+        np.empty(2 * objects.MAX_FRAME_EVENT_COUNT, objects.EVENT_DTYPE),
+    )
 
 
 def build_ending_frames(tracked: TrackedFrames) -> TrackedFrames:
@@ -385,6 +400,7 @@ def _find_zones(layout: Record, box: Array) -> int:
 
 @compile_inline
 def prefetch_layout(arrays: CounterArrays, session_id: int) -> None:
+    prefetch_rows(arrays.scenes, session_id, session_id + 1)
     prefetch_bytes(np.int64(arrays.layouts[session_id:].ctypes.data), _PREFETCHED_LAYOUT_BYTES)
     prefetch_bytes(np.int64(arrays.layouts[session_id].sides[:].ctypes.data), _PREFETCHED_LAYOUT_BYTES)
 
@@ -394,40 +410,64 @@ def prefetch_paths(arrays: CounterArrays, session_id: int) -> None:
     """It waits for `prefetch_layout`."""
     for slot in iterate_bits(arrays.layouts[session_id].slot_bits):
         prefetch_rows(arrays.paths[session_id], slot, slot + 1)
+    for index in iterate_bits(arrays.scenes[session_id].object_bits):
+        prefetch_rows(arrays.objects[session_id], index, index + 1)
 
 
 @compile_inline
-def count_frame(arrays: CounterArrays, tracked: TrackedFrames, frame_index: int, output: Counts) -> tuple[int, int]:
-    """Write the frame's crossings and occupants at the start of `output`, and return their counts."""
+def count_frame(
+    arrays: CounterArrays, tracked: TrackedFrames, frame_index: int, output: Counts
+) -> tuple[int, int, int]:
+    """Write the frame's crossings, occupants and events at the start of `output`, and return their counts."""
     frame = tracked.frames[frame_index]
     layout = arrays.layouts[frame.session_id]
+    scene = arrays.scenes[frame.session_id]
+    items = arrays.objects[frame.session_id]
     if frame.state in (MOVED, COVERED):
-        layout.slot_bits = layout.frame_count = 0
-        return 0, 0
+        layout.slot_bits = layout.frame_count = scene.object_bits = 0
+        return 0, 0, 0
     layout.frame_count += 1
-    crossing_count = occupant_count = 0
-    if layout.line_count:
-        crossing_count = _find_crossings(layout, arrays.paths[frame.session_id], tracked, frame_index, output.crossings)
+    crossing_count = occupant_count = event_count = due_bits = 0
+    objects.start_frame(scene, frame.timestamp_ms)
     for track in tracked.tracks[frame.track_start : frame.track_start + frame.track_count]:
-        for zone_index in iterate_bits(_find_zones(layout, track.box) if track.score >= MIN_COUNTED_SCORE else 0):
+        if track.score < MIN_COUNTED_SCORE:
+            objects.keep_object(scene, items, track, frame.timestamp_ms)
+            continue
+        zone_bits = _find_zones(layout, track.box)
+        due_bits |= objects.follow_object(scene, items, track, zone_bits, frame.timestamp_ms)
+        for zone_index in iterate_bits(zone_bits):
             row = output.occupants[occupant_count]
             row.frame_index, row.zone_index, row.class_index = frame_index, zone_index, track.class_index
             occupant_count += 1
-    return crossing_count, occupant_count
+    scene.has_new_zones = False
+    for index in iterate_bits(due_bits):
+        event_count = objects.report_object(scene, items, index, frame.timestamp_ms, output.events, event_count)
+    if layout.line_count:
+        crossing_count = _find_crossings(layout, arrays.paths[frame.session_id], tracked, frame_index, output.crossings)
+    if crossing_count:
+        crossings = output.crossings[:crossing_count]
+        event_count = objects.add_crossings(scene, items, layout.lines, crossings, output.events, event_count)
+    for event in output.events[:event_count]:
+        event.frame_index = frame_index
+    return crossing_count, occupant_count, event_count
 
 
 @compile_cached
 def _count_frames(
     arrays: CounterArrays, tracked: TrackedFrames, is_counted: Array, start: int, output: Counts
-) -> tuple[int, int, int]:
+) -> tuple[int, int, int, int]:
     """Count frames from `start` on while `output` has room. Return the next frame's index and the output's counts."""
-    crossing_count = occupant_count = 0
+    crossing_count = occupant_count = event_count = 0
     for frame_index in range(start, len(tracked.frames)):
-        if max(crossing_count, occupant_count) + MAX_FRAME_ROW_COUNT >= len(output.crossings):
-            return frame_index, crossing_count, occupant_count
+        is_full = max(crossing_count, occupant_count) + MAX_FRAME_ROW_COUNT >= len(output.crossings)
+        if is_full or event_count + objects.MAX_FRAME_EVENT_COUNT >= len(output.events):
+            return frame_index, crossing_count, occupant_count, event_count
         if is_counted[frame_index]:
-            rest = Counts(output.crossings[crossing_count:], output.occupants[occupant_count:])
+            rest = Counts(
+                output.crossings[crossing_count:], output.occupants[occupant_count:], output.events[event_count:]
+            )
             counts = count_frame(arrays, tracked, frame_index, rest)
             crossing_count += counts[0]
             occupant_count += counts[1]
-    return len(tracked.frames), crossing_count, occupant_count
+            event_count += counts[2]
+    return len(tracked.frames), crossing_count, occupant_count, event_count

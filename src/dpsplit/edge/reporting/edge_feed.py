@@ -124,9 +124,9 @@ class EdgeFeed:
             )
 
     async def flush_counts(self) -> None:
-        """Wait for the last counts of closed sessions to leave. An edge that has had no line or zone has none."""
+        """Wait for the last counts of closed sessions to leave."""
         self._builder.is_flushing = True
-        await asyncio.sleep(_FLUSH_DURATION_S if self._shape_names else 0)
+        await asyncio.sleep(_FLUSH_DURATION_S if self._builder.has_counted else 0)
 
     async def _load_saved_state(self) -> None:
         buckets, content = await self._outbox.read_saved_state()
@@ -207,6 +207,8 @@ class EdgeFeed:
             self._builder.add_summary(summary, output.class_names, list_clock_flags(summary.time_s))
         for crossing in output.crossings:
             self._builder.add_crossing(crossing, output.class_names, list_clock_flags(crossing.time_s))
+        for event in output.events:
+            self._builder.add_event(event, output.class_names, list_clock_flags(event.time_s))
         for queue in self._queues.values():
             queue.add_streams(output.liveness)
             queue.add_frame_parts(output.frame_parts)

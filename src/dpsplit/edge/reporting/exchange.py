@@ -75,6 +75,18 @@ class Crossing(StreamItem):
     track_id: int
 
 
+class ObjectEvent(StreamItem):
+    """An object has appeared, has entered a zone, or has crossed a second line, by the release `sequence`."""
+
+    time_s: float  # when that release arrived
+    sequence: int
+    track_id: int
+    kind: int  # this and the rest are the arguments of `get_event_series`
+    class_index: int
+    shape_index: int
+    second_line_index: int
+
+
 class Occupancy(Struct, array_like=True, gc=False):
     zone_index: int
     class_index: int
@@ -110,6 +122,7 @@ class FeedOutput(Struct):
     liveness: list[StreamLiveness]
     frame_parts: list[bytes]  # encoded FramePart values
     snapshot: list[LatestFrame]
+    events: list[ObjectEvent] = []
 
 
 def round_boxes(boxes: Boxes) -> list[tuple[tuple[float, float, float, float], float, int]]:

@@ -120,7 +120,10 @@ def add_frames(
         if origin != ENDING and frame.sequence >= session.first_sequence:
             stream_totals.add_frame(streams, frame, tracked.tracks, is_counted and origin == CURRENT, time_s)
         if is_counted:
-            crossing_count, occupant_count = count_frame(arrays.counter, tracked, frame_index, arrays.frame_counts)
+            counts = count_frame(arrays.counter, tracked, frame_index, arrays.frame_counts)
+            crossing_count, occupant_count, event_count = counts
+            for event in arrays.frame_counts.events[:event_count]:
+                stream_totals.add_event(streams, event, frame, time_s)
             for crossing in arrays.frame_counts.crossings[:crossing_count]:
                 stream_totals.add_crossing(streams, crossing, session.first_counted_sequence, time_s)
             if origin == CURRENT:

@@ -1,8 +1,7 @@
-"""Sums the workers' crossings and summaries into reports. No I/O.
+"""Sums the workers' crossings, events and summaries into reports. No I/O.
 
-Crossings enter the next report, and so does everything of a camera with zones. The observed time of other cameras
-waits for several reports. These deferred seconds form the tail, which stands in for them if the edge dies.
-A camera without lines and zones has only the records that start or end an alert.
+Crossings and events enter the next report, and so does everything of a camera with zones. The observed time of other
+cameras waits for several reports. These deferred seconds form the tail, which stands in for them if the edge dies.
 """
 
 import functools
@@ -11,12 +10,14 @@ from collections.abc import Mapping, Sequence
 
 import numpy as np
 
-from dpsplit.edge.reporting.exchange import Crossing, StreamItem, StreamSummary
+from dpsplit.edge.reporting.exchange import Crossing, ObjectEvent, StreamItem, StreamSummary
 from dpsplit.protocol import count_messages
+from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.count_messages import (
     FLAGS,
     KIND_MASK,
     MAX_DEFERRED_REPORT_COUNT,
+    MAX_EVENT_CLASS_COUNT,
     MOVE_SERIES,
     OBSERVATION_SERIES,
     SECONDS_KIND,
@@ -28,7 +29,8 @@ from dpsplit.protocol.count_messages import (
 MAX_CROSSING_RELEASE_COUNT = 30
 _MAX_TIME_MS = 2**31 - 1
 _MAX_MINUTE = 2**31 - 2  # the last that a query can select
-_EMPTY_LAYOUT_ID, _EMPTY_NAMES = 0, ShapeNames((), ())
+_EMPTY_LAYOUT_ID = 0
+_EMPTY_NAMES = count_messages.get_shape_names(CameraLayout())
 
 # The device, the layout, the class names, the incarnation, the session's epoch, the stream's identifier and the minute.
 _StreamKey = tuple[str, int, tuple[str, ...], int, int, int, int]
@@ -47,6 +49,7 @@ class ReportBuilder:
         self._due_keys: set[_StreamKey] = set()  # whose records enter the next report, since no tail replaces them
         self._call_count = 0
         self.oldest_crossing_time_s = math.inf  # of those in the next report
+        self.has_counted = False
         self.is_flushing = False  # if set, nothing is deferred to a later report
 
     def add_crossing(
@@ -56,31 +59,34 @@ class ReportBuilder:
             self.oldest_crossing_time_s = min(self.oldest_crossing_time_s, crossing.time_s)
             series = count_messages.get_line_series(crossing.line_index, crossing.class_index, crossing.direction_index)
             first_sequence = max(crossing.first_sequence, crossing.sequence - MAX_CROSSING_RELEASE_COUNT)
-            time_ms = min(max(round(1000 * crossing.time_s) - 60_000 * crossing.minute, -_MAX_TIME_MS), _MAX_TIME_MS)
-            event = series, first_sequence, crossing.sequence, time_ms, crossing.track_id
-            self._crossings.setdefault(key, []).append(event)
-            for flag in clock_flags:
-                _add_flag(self._deferred_records.setdefault(key, {}), flag, 1 << min(max(time_ms // 1000, 0), 59))
-                self._due_keys.add(key)
+            self._add_row(key, series, first_sequence, crossing, clock_flags)
+
+    def add_event(
+        self, event: ObjectEvent, class_names: Mapping[int, tuple[str, ...]], clock_flags: Sequence[str] = ()
+    ) -> None:
+        key = self._get_key(event, class_names)
+        if key and event.class_index < MAX_EVENT_CLASS_COUNT:
+            shape_indexes = event.shape_index, event.second_line_index
+            series = count_messages.get_event_series(event.kind, event.class_index, *shape_indexes)
+            self._add_row(key, series, event.sequence, event, clock_flags)
 
     def add_summary(
         self, summary: StreamSummary, class_names: Mapping[int, tuple[str, ...]], clock_flags: Sequence[str] = ()
     ) -> None:
         """A covered or moved camera's time is missing. In the other states it counts, and its time is flagged."""
-        has_layout, changes_alert = summary.layout_id != _EMPTY_LAYOUT_ID, summary.starts_move or summary.ended_flags
-        is_needed = changes_alert or (has_layout and (summary.frame_count or summary.observed_seconds))
+        changes_alert = summary.starts_move or summary.ended_flags
+        is_needed = changes_alert or summary.frame_count or summary.observed_seconds
         if not is_needed or not (key := self._get_key(summary, class_names)):
             return
         records = self._deferred_records.setdefault(key, {})
-        if changes_alert or self._shape_names[summary.layout_id].zones:
+        self.has_counted = True
+        if changes_alert or self._shape_names.get(summary.layout_id, _EMPTY_NAMES).zones:
             self._due_keys.add(key)
         if summary.starts_move:
             records[MOVE_SERIES] = 0, 1 << _mark_seconds(summary).bit_length() - 1
         for flag in summary.ended_flags:
             series = count_messages.get_flag_end_series(_mark_seconds(summary).bit_length() - 1)
             records[series] = records.get(series, (0, 0))[0] | 1 << FLAGS.index(flag), 0
-        if not has_layout:
-            return
         if summary.view_state in FLAGS:
             _add_flag(records, summary.view_state, summary.observed_seconds or _mark_seconds(summary))
         if summary.is_move_pending and summary.observed_seconds:
@@ -120,6 +126,15 @@ class ReportBuilder:
             for key, items in self._deferred_records.items()
         }
         return self._build_report(records, {})
+
+    def _add_row(
+        self, key: _StreamKey, series: int, first_sequence: int, item: Crossing | ObjectEvent, flags: Sequence[str]
+    ) -> None:
+        time_ms = min(max(round(1000 * item.time_s) - 60_000 * item.minute, -_MAX_TIME_MS), _MAX_TIME_MS)
+        self._crossings.setdefault(key, []).append((series, first_sequence, item.sequence, time_ms, item.track_id))
+        for flag in flags:
+            _add_flag(self._deferred_records.setdefault(key, {}), flag, 1 << min(max(time_ms // 1000, 0), 59))
+            self._due_keys.add(key)
 
     def _get_key(self, item: StreamItem, class_names: Mapping[int, tuple[str, ...]]) -> _StreamKey | None:
         names = class_names.get(item.model_version)

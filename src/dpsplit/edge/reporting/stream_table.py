@@ -3,7 +3,7 @@
 import functools
 import itertools
 import operator
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any, TypeVar, cast
 
@@ -14,7 +14,7 @@ from dpsplit.common.compilation import bind_arguments
 from dpsplit.detector.frames import Letterbox
 from dpsplit.detector.spec import ModelSpec
 from dpsplit.edge.reporting import stream_totals
-from dpsplit.edge.reporting.exchange import TRACK_DTYPE, Crossing, Occupancy, StreamSummary
+from dpsplit.edge.reporting.exchange import TRACK_DTYPE, Crossing, ObjectEvent, Occupancy, StreamSummary
 from dpsplit.edge.reporting.stream_totals import SUMMARY_INTERVAL_S, TAKEOVER_DURATION_S, StreamArrays
 from dpsplit.protocol.camera_layout import MAX_ZONE_COUNT
 from dpsplit.protocol.feed_messages import StreamLiveness, ViewState
@@ -76,7 +76,7 @@ def _select_live_items(items: Iterable[_Item], streams: list[Stream]) -> list[_I
 
 
 class StreamTable:
-    """`crossings`, `summaries` and `liveness` grow at each `convert_rows`, until the caller takes them.
+    """`crossings`, `events`, `summaries` and `liveness` grow at each `convert_rows`, until the caller takes them.
 
     A row names only its session, so call `convert_rows` before changing a Stream.
     """
@@ -84,6 +84,7 @@ class StreamTable:
     def __init__(self, session_count: int) -> None:
         self.streams: dict[int, Stream] = {}
         self.crossings: list[Crossing] = []
+        self.events: list[ObjectEvent] = []
         self.summaries: list[StreamSummary] = []
         self.liveness: list[StreamLiveness] = []
         self.time_s = 0.0
@@ -98,6 +99,7 @@ class StreamTable:
                 summaries=np.zeros(_ROW_COUNT, stream_totals.SUMMARY_DTYPE),
                 occupancies=np.zeros(_ROW_COUNT, stream_totals.OCCUPANCY_DTYPE),
                 crossings=np.zeros(_ROW_COUNT, stream_totals.CROSSING_DTYPE),
+                events=np.zeros(_ROW_COUNT, stream_totals.EVENT_DTYPE),
                 row_counts=np.zeros(1, stream_totals.ROW_COUNTS_DTYPE),
             )
         )
@@ -162,21 +164,23 @@ class StreamTable:
 
     def convert_rows(self) -> None:
         arrays = self.arrays
-        summary_count, occupancy_count, crossing_count = arrays.row_counts.item()
+        summary_count, occupancy_count, crossing_count, event_count = arrays.row_counts.item()
         if summary_count:
             self._convert_summaries(arrays.summaries[:summary_count], arrays.occupancies[:occupancy_count])
         if crossing_count:
-            self._convert_crossings(arrays.crossings[:crossing_count])
+            self.crossings += self._convert_items(Crossing, arrays.crossings[:crossing_count])
+        if event_count:
+            self.events += self._convert_items(ObjectEvent, arrays.events[:event_count])
         arrays.row_counts[0] = 0
 
     def _set_arrays(self, arrays: StreamArrays) -> None:
         self.arrays = arrays
         self._summarize_streams = bind_arguments(stream_totals.summarize_streams, arrays, self._summarized_ids)
 
-    def _convert_crossings(self, rows: NDArray[np.void]) -> None:
+    def _convert_items(self, item_type: Callable[..., _Item], rows: NDArray[np.void]) -> list[_Item]:
         session_ids, *columns = _list_columns(rows, rows.dtype.names or ())
         streams = [self.streams[session_id] for session_id in session_ids]
-        self.crossings += _select_live_items(map(Crossing, *_list_identifiers(streams), *columns), streams)
+        return _select_live_items(map(item_type, *_list_identifiers(streams), *columns), streams)
 
     def _convert_summaries(self, rows: NDArray[np.void], occupancy_rows: NDArray[np.void]) -> None:
         """Passing columns to `map` takes a fifth of the time of a loop over the rows."""

@@ -11,6 +11,7 @@ from dpsplit.protocol.datagrams import TIMESTAMP_MODULUS
 from dpsplit.protocol.feed_messages import LIVENESS_INTERVAL_S
 from dpsplit.tracking.compilation import Array, Record
 from dpsplit.tracking.counting import MAX_FRAME_ROW_COUNT
+from dpsplit.tracking.objects import MAX_FRAME_EVENT_COUNT
 from dpsplit.tracking.records import build_dtype
 from dpsplit.tracking.scene_states import COVERED, MOVED
 
@@ -78,8 +79,18 @@ CROSSING_DTYPE = build_dtype(
     direction_index=np.int64,
     track_id=np.int64,
 )
+# The session, and the last fields of exchange.ObjectEvent.
+EVENT_DTYPE = build_dtype(
+    session_id=np.int64,
+    minute=np.int64,
+    model_version=np.int64,
+    time_s=np.float64,
+    **dict.fromkeys(("sequence", "track_id", "kind", "class_index", "shape_index", "second_line_index"), np.int64),
+)
 ZONE_TOTALS_DTYPE = build_dtype(total_count=np.int32, max_count=np.int32, current_count=np.int32)
-ROW_COUNTS_DTYPE = build_dtype(summary_count=np.int64, occupancy_count=np.int64, crossing_count=np.int64)
+ROW_COUNTS_DTYPE = build_dtype(
+    summary_count=np.int64, occupancy_count=np.int64, crossing_count=np.int64, event_count=np.int64
+)
 
 
 class StreamArrays(NamedTuple):
@@ -89,17 +100,19 @@ class StreamArrays(NamedTuple):
     summaries: Array
     occupancies: Array
     crossings: Array
+    events: Array
     row_counts: Array  # one record
 
 
 @compile_inline
 def has_free_rows(arrays: StreamArrays) -> bool:
-    """Return whether one more summary and one frame's crossings fit."""
+    """Return whether one more summary and one frame's crossings and events fit."""
     counts = arrays.row_counts[0]
     return bool(
         counts.summary_count < len(arrays.summaries)
         and counts.occupancy_count + MAX_ZONE_COUNT * arrays.zone_totals.shape[2] <= len(arrays.occupancies)
         and counts.crossing_count + MAX_FRAME_ROW_COUNT <= len(arrays.crossings)
+        and counts.event_count + MAX_FRAME_EVENT_COUNT <= len(arrays.events)
     )
 
 
@@ -221,18 +234,37 @@ def add_occupants(zone_totals: Array, occupants: Array, class_indexes: Array) ->
 
 
 @compile_inline
-def add_crossing(arrays: StreamArrays, crossing: Record, first_counted_sequence: int, time_s: float) -> None:
-    total = arrays.totals[crossing.session_id]
-    counts = arrays.row_counts[0]
-    row = arrays.crossings[counts.crossing_count]
-    counts.crossing_count += 1
-    lag_s = (total.last_timestamp_ms - crossing.timestamp_ms) % TIMESTAMP_MODULUS / 1000
-    row.session_id = crossing.session_id
+def _fill_stream_fields(arrays: StreamArrays, row: Record, frame: Record, time_s: float) -> None:
+    """Date a crossing's or an event's `row` by the arrival of the release of `frame`."""
+    total = arrays.totals[frame.session_id]
+    lag_s = (total.last_timestamp_ms - frame.timestamp_ms) % TIMESTAMP_MODULUS / 1000
+    row.session_id = frame.session_id
     row.minute = time_s // 60
     row.model_version = total.model_version
     row.time_s = total.last_release_time_s - min(lag_s, _MAX_CROSSING_LAG_S)
+    row.sequence = frame.sequence
+
+
+@compile_inline
+def add_event(arrays: StreamArrays, event: Record, frame: Record, time_s: float) -> None:
+    counts = arrays.row_counts[0]
+    row = arrays.events[counts.event_count]
+    counts.event_count += 1
+    _fill_stream_fields(arrays, row, frame, time_s)
+    row.track_id = event.track_id
+    row.kind = event.kind
+    row.class_index = event.class_index
+    row.shape_index = event.shape_index
+    row.second_line_index = event.second_line_index
+
+
+@compile_inline
+def add_crossing(arrays: StreamArrays, crossing: Record, first_counted_sequence: int, time_s: float) -> None:
+    counts = arrays.row_counts[0]
+    row = arrays.crossings[counts.crossing_count]
+    counts.crossing_count += 1
+    _fill_stream_fields(arrays, row, crossing, time_s)
     row.first_sequence = max(crossing.first_sequence, first_counted_sequence)
-    row.sequence = crossing.sequence
     row.line_index = crossing.line_index
     row.class_index = crossing.class_index
     row.direction_index = crossing.direction_index

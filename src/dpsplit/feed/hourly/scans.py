@@ -13,6 +13,7 @@ from dpsplit.protocol.count_sums import (
     MERGED_NAME,
     UNION_OPERATORS,
     Measures,
+    SeriesFilter,
     SeriesKey,
     SeriesSums,
     check_value_count,
@@ -33,7 +34,7 @@ class HourlyScan:
     """The cameras of `subjects`, each summed into its subject, over the periods of `plan`."""
 
     def __init__(
-        self, plan: QueryPlan, subjects: Mapping[str, str], *, shape_name: str | None, merges_shapes: bool = False
+        self, plan: QueryPlan, subjects: Mapping[str, str], *, series_filter: SeriesFilter, merges_shapes: bool = False
     ) -> None:
         self._plan = plan
         self._device_indexes = {device_id: index for index, device_id in enumerate(subjects)}
@@ -47,8 +48,9 @@ class HourlyScan:
         self._key_columns = _MERGED_KEY_COLUMNS if merges_shapes else engine.KEY_COLUMNS
         # The range of names lets DuckDB skip the row groups of other cameras.
         self._condition = f"device_id BETWEEN {engine.quote_text(min(subjects))} AND {engine.quote_text(max(subjects))}"
-        if shape_name is not None:
-            content = normalize_name(shape_name).encode().hex()
+        self._condition += f" AND list_contains([{', '.join(map(engine.quote_text, series_filter.kinds))}], kind)"
+        if series_filter.shape_name is not None:
+            content = normalize_name(series_filter.shape_name).encode().hex()
             self._condition += f" AND nfc_normalize(name) = decode(unhex('{content}'))"
 
     def sum_periods(self, interval_count: int, max_value_count: int) -> SeriesSums:
