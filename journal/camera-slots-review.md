@@ -2,6 +2,8 @@
 
 An independent check of [the slots](camera-slots.md) against the timing invariant, and of the tests against those of 2e39289c. The invariant: whether and when a device sends, and every header, size and level, depend on the pixels only through earlier releases. Arrival times may set one rounded anchor per connection.
 
+Bugs 1081, 1082, 1083 and 315, and the suspected channels, have since been [closed](slots-without-arrival-times.md).
+
 ## Method
 
 Two runs of the production schedule get the same timestamps and decoys, and no release carries a request. Only the arrival or work times differ, so any difference between their slots is outside the noise. The tests are in `tests/device/test_slot_schedules.py`. Everything without a number below was checked by reading the code.

@@ -2,6 +2,8 @@
 
 This supersedes the tick schedule in `camera-state-machine.md`, `device-timing.md` and `bug-982-one-tick-late.md`.
 
+[Slots without arrival times](slots-without-arrival-times.md) has since replaced the predicted timestamps and the rules for Python calls.
+
 ## Problem
 
 An RTSP camera at 15 frames/s spent 111 ms of its 150 on the board, of which 9 were work. Behind a round trip of 60 ms no result was on time, while 99% said `offloaded`, because the label did not count the 67 ms for which FFmpeg held a frame. A relay that timed each frame's first packet showed this. It is now `benchmarks/camera_latency.py`.

@@ -216,7 +216,8 @@ class CameraDevice:
         if position == 0:
             letterbox = self._camera.view.letterbox
             work_s = self._work_s + _DECODING_ALLOWANCE_PER_PIXEL_S * letterbox.source_width * letterbox.source_height
-            period_s = max(work_s, MIN_PERIOD_S if self._camera.is_recording else 1 / self._camera.view.fps)
+            # A service may share its board, and `work_s` would then show the other cameras' pixel work.
+            period_s = max(work_s, MIN_PERIOD_S) if self._camera.is_recording else 1 / self._camera.view.fps
             self._call_in_loop(self._send_message, link_messages.StartFile(period_s, FILE_LOOKAHEAD_COUNT * work_s))
         if not self._is_closed.is_set():
             self._frame_permits.acquire()

@@ -5,6 +5,7 @@ from dpsplit.camera.rtsp import sequence_parameters
 from dpsplit.camera.rtsp.decoder import UnitDecoder
 from dpsplit.camera.rtsp.depacketizer import Depacketizer
 from dpsplit.camera.rtsp.nal_units import H264, H265
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.rtsp_camera import FRAME_TICKS, encode_pictures, packetize_pictures, read_number
 
 B_FRAMES = "bframes=2:b-adapt=0"
@@ -109,6 +110,29 @@ def test_gaps_in_the_timestamps_alone_are_no_loss(parameters):
     pictures = [(number + number // 4 * 3, units) for number, units in encode_pictures(H264, parameters)]
     decoder, results = decode_groups(H264, packetize_pictures(H264, pictures))
     assert list_numbers([*results, decoder.flush_frames()])[-37:] == list(range(3, 40))
+
+
+def list_numbers_around_a_new_slice_count(codec, markers):
+    """The number of slices per picture doubles at the keyframe 10."""
+    pictures = encode_pictures(codec)[:10] + encode_pictures(codec, "slices=2")[10:]
+    if markers == "each":  # with one slice per picture, these markers would be right
+        pictures = encode_pictures(codec, "slices=2")[:10] + encode_pictures(codec, "slices=4")[10:]
+    decoder, results = decode_groups(codec, packetize_pictures(codec, pictures, markers=markers))
+    assert not decoder.is_reordered
+    return list_numbers(results)
+
+
+@pytest.mark.parametrize("markers", ["none", "each"])
+def test_first_change_of_the_slice_count_gives_no_partial_picture_of_h264(markers):
+    assert list_numbers_around_a_new_slice_count(H264, markers) == [*range(10), *range(20, 39)]
+
+
+@pytest.mark.xfail(reason="bug 1001: the first picture of H.265 with more slices ends early", raises=OpenBugError)
+def test_first_change_of_the_slice_count_gives_no_partial_picture_of_h265():
+    numbers = list_numbers_around_a_new_slice_count(H265, "none")
+    assert numbers[:10] == list(range(10))
+    with expect_open_bug():
+        assert numbers == [*range(10), *range(20, 39)]
 
 
 def test_intra_refresh_recovers_without_a_keyframe():

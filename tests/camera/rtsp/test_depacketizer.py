@@ -6,7 +6,6 @@ from dpsplit.camera.rtsp.access_units import MAX_NAL_UNIT_COUNT, MAX_UNIT_BYTES
 from dpsplit.camera.rtsp.depacketizer import Depacketizer
 from dpsplit.camera.rtsp.messages import RtspError
 from dpsplit.camera.rtsp.nal_units import H264, H265, join_nal_units
-from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.rtsp_camera import FRAME_TICKS, build_packet, encode_pictures, packetize_pictures
 
 CODECS = st.sampled_from([H264, H265])
@@ -57,17 +56,6 @@ def test_varying_slice_counts_wait_for_the_next_picture(markers):
         unit for result in depacketize_groups(packetize_pictures(H264, pictures, markers=markers)) for unit in result
     ]
     assert [unit.headers + unit.slices for unit in units] == [nal_units for _, nal_units in pictures[:-1]]
-
-
-@pytest.mark.xfail(reason="bug 1001: the first picture with more slices ends early", raises=OpenBugError)
-def test_first_change_of_the_slice_count_gives_no_partial_picture():
-    pictures = encode_pictures(H264)[:15] + encode_pictures(H264, "slices=2")[:5]
-    pictures = [(index * FRAME_TICKS, nal_units) for index, (_, nal_units) in enumerate(pictures)]
-    results = depacketize_groups(packetize_pictures(H264, pictures, markers="none"))
-    contents = [unit.headers + unit.slices for result in results for unit in result]
-    assert contents[:15] == [nal_units for _, nal_units in pictures[:15]]
-    with expect_open_bug():
-        assert all(content in [nal_units for _, nal_units in pictures] for content in contents)
 
 
 @given(CODECS, st.sampled_from(["last", "each", "none"]), st.sets(st.integers(0, 100), min_size=1, max_size=4))

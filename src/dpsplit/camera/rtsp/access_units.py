@@ -35,6 +35,7 @@ class AccessUnit(NamedTuple):
     stamp: Stamp  # of the first slice
     is_keyframe: bool
     follows_loss: bool  # a picture to which it may refer is missing
+    has_guessed_end: bool = False  # only the number of its slices has ended it, so more may follow
 
     @property
     def is_entry_point(self) -> bool:
@@ -57,12 +58,16 @@ class _EndSigns:
         self._has_early_marker |= 0 < marked_slice_count < slice_count
         self._slice_counts.add(slice_count)
 
+    @property
+    def has_faulty_markers(self) -> bool:
+        return self._has_early_marker or self._has_missing_marker
+
     def is_complete(self, slice_count: int, *, has_marker: bool, is_keyframe: bool) -> bool:
         if self._picture_count < _CONFIRMATION_COUNT or (is_keyframe and not self._has_keyframe):
             return False
         if has_marker and not self._has_early_marker:
             return True
-        return (self._has_early_marker or self._has_missing_marker) and self._slice_counts == {slice_count}
+        return self.has_faulty_markers and self._slice_counts == {slice_count}
 
 
 class AccessUnitBuilder:
@@ -105,7 +110,7 @@ class AccessUnitBuilder:
             if has_marker and not self._marked_slice_count:
                 self._marked_slice_count = slice_count
             if self._signs.is_complete(slice_count, has_marker=has_marker, is_keyframe=self._picture.is_keyframe):
-                self.finish_picture()
+                self.finish_picture(has_guessed_end=self._signs.has_faulty_markers)
 
     def record_gap(self, *, is_inside_unit: bool) -> None:
         """Take a gap in the sequence numbers. Between two pictures, it may be a restart of the numbers."""
@@ -118,7 +123,7 @@ class AccessUnitBuilder:
             self._headers[:0] = [unit for unit in headers if self.codec.get_type(unit) != self.codec.sei_type]
         self._picture = None
 
-    def finish_picture(self) -> None:
+    def finish_picture(self, *, has_guessed_end: bool = False) -> None:
         picture = self._picture
         if not picture or self._is_returned:
             return
@@ -128,7 +133,7 @@ class AccessUnitBuilder:
         # A decoder would apply the residual of a picture twice if a server sends it twice.
         if previous and previous.stamp.timestamp == picture.stamp.timestamp and previous.slices == picture.slices:
             return
-        self._units.append(picture._replace(slices=list(picture.slices)))
+        self._units.append(picture._replace(slices=list(picture.slices), has_guessed_end=has_guessed_end))
 
     def _add_slice(self, unit: bytes, stamp: Stamp) -> None:
         if self.codec.is_first_slice(unit):

@@ -66,7 +66,7 @@ class UnitDecoder:
         if not self.is_reordered and self._shows_reordering(unit, frames):
             frames = self._allow_reordering()
         self._has_frame |= bool(frames)
-        return self._attach_stamps(frames or [])
+        return self._attach_stamps([each for each in frames or [] if not (unit.has_guessed_end and each.is_corrupt)])
 
     def flush_frames(self) -> list[DecodedFrame]:
         return self._attach_stamps(self._decode_packet(None) or [])
@@ -102,6 +102,8 @@ class UnitDecoder:
         context = av.CodecContext.create(self.codec.name, "r")
         assert isinstance(context, av.VideoCodecContext)
         context.options = dict(DECODER_OPTIONS)
+        if self.codec is H264:
+            context.thread_count = 1  # with slice threads, FFmpeg does not flag a picture that lacks a slice
         return context
 
     def _restart_decoder(self) -> None:
