@@ -1,8 +1,9 @@
 """One camera's CPU time, memory and results: `python -m benchmarks.device_cost [--video FILE] [--core-fraction 0.2]`.
 
 `dpsplit serve device` reads H.264 at 15 frames/s from GStreamer's RTSP server, and offloads to real servers. Training
-is off. Both of its processes share one core, and the servers get the others. `--core-fraction` stops both whenever they
-have used that share of a period, as a CPU quota does. `--round-trip-ms` puts a relay before the edge.
+is off. Both of its processes share one core, and the servers get the others. `--core-fraction` takes the core from both
+whenever they have used that share of a period, as a CPU quota does, and needs the right to use SCHED_FIFO.
+`--round-trip-ms` puts a relay before the edge.
 """
 
 import argparse
@@ -16,15 +17,18 @@ from collections.abc import Callable
 from pathlib import Path
 
 from dpsplit.camera.picture import PictureBuilder
+from dpsplit.common.parallel import map_in_processes
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView
+from dpsplit.device.priority import LINK_PRIORITY
 from dpsplit.launcher.device_runtime import open_device_runtime
 from dpsplit.privacy.emission import encode_objects
 from dpsplit.protocol.datagrams import DEADLINE_MS
 
 import av
+import numpy as np
 import psutil
 from benchmarks.camera_latency import list_server_ports
 from benchmarks.camera_rig.relays import RELAY_HOST, ServerRelay
@@ -33,6 +37,7 @@ from tests.support.video import RtspServer, run_ffmpeg
 
 FPS = 15
 STAGE_FRAME_COUNT = 5 * FPS
+MIN_SLICE_S = 0.0002  # what the device uses beyond its quota is taken from the next period's
 CORES = sorted(os.sched_getaffinity(0))
 
 
@@ -42,23 +47,27 @@ def read_cpu_seconds(processes: list[psutil.Process]) -> list[float]:
 
 
 def enforce_quota(processes: list[psutil.Process], core_fraction: float, period_s: float, duration_s: float) -> None:
-    start_s, limit_s = time.monotonic(), sum(read_cpu_seconds(processes))
+    """Occupy the device's core from the moment at which its quota is used up. Stop signals would cost it CPU time."""
+    os.sched_setaffinity(0, CORES[-1:])
+    os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(LINK_PRIORITY + 1))
+    start_s = time.monotonic()
+    limit_s = sum(read_cpu_seconds(processes))
     for index in range(1, 1 + round(duration_s / period_s)):
+        end_s = start_s + index * period_s
         limit_s = min(limit_s, sum(read_cpu_seconds(processes))) + core_fraction * period_s
-        while (remaining_s := start_s + index * period_s - time.monotonic()) > 0:
-            if sum(read_cpu_seconds(processes)) < limit_s:
-                time.sleep(period_s / 100)
-                continue
-            for process in processes:
-                process.suspend()
-            time.sleep(remaining_s)
-            for process in processes:
-                process.resume()
+        while (remaining_s := end_s - time.monotonic()) > 0:
+            unused_s = limit_s - sum(read_cpu_seconds(processes))
+            if unused_s > 0:
+                time.sleep(min(max(unused_s, MIN_SLICE_S), remaining_s))
+            else:
+                while time.monotonic() < end_s:
+                    pass
 
 
 def run_device(processes: list[psutil.Process], arguments: argparse.Namespace, duration_s: float) -> None:
     if arguments.core_fraction:
-        enforce_quota(processes, arguments.core_fraction, arguments.quota_period_ms / 1000, duration_s)
+        quota = (arguments.core_fraction, arguments.quota_period_ms / 1000)
+        list(map_in_processes(lambda each_s: enforce_quota(processes, *quota, each_s), [duration_s]))
     else:
         time.sleep(duration_s)
 
@@ -123,6 +132,7 @@ def measure_camera(directory: Path, url: str, arguments: argparse.Namespace) -> 
         "resident_mib": dict(zip(("camera_process", "link_process"), memory_mib, strict=True)),
         "fps": round(len(results) / arguments.duration_s, 2),
         "result_counts": collections.Counter(result["reason"] or "offloaded" for result in results),
+        "latency_ms": np.percentile([result["latency_ms"] for result in results], (50, 99)).round(1).tolist(),
         "has_skipped_frames": "too slow to detect in every frame" in (directory / "device.log").read_text(),
         "late_count": sum(result["latency_ms"] > DEADLINE_MS for result in results),
     }
