@@ -1,6 +1,7 @@
 """What the kernels on boxes share. A box is a float32 row that starts with (x0, y0, x1, y1)."""
 
 import math
+from typing import Any
 
 import numpy as np
 from numba import types
@@ -9,12 +10,15 @@ from numpy import float32
 from dpsplit.detector.compilation import Array, compile_inline, describe_input
 
 ROWS = describe_input(types.float32, 2)
+# A box's fields are its corners, and the inverse of its area's square root.
+FIELD_COUNT = 5
 
 
 @compile_inline
-def ramp_value(value: float, limits: tuple[float, float]) -> float:
-    """Rise from 0 to 1 between `limits`."""
-    return min(max((value - limits[0]) * (1 / (limits[1] - limits[0])), 0.0), 1.0)
+def ramp_value(value: float, limits: tuple[Any, Any]) -> float:
+    """Rise from 0 to 1 between `limits`. With float32 arguments, a loop of it takes twice the lanes."""
+    slope = float32(1) / (limits[1] - limits[0])
+    return min(max((value - limits[0]) * slope, float32(0)), float32(1))  # type: ignore[return-value]
 
 
 @compile_inline
@@ -30,14 +34,29 @@ def measure_intersection(boxes: Array, index: int, other_boxes: Array, other_ind
 
 
 @compile_inline
-def measure_overlap(boxes: Array, index: int, other_boxes: Array, other_index: int) -> float:
-    """Return the intersection of two boxes, relative to the geometric mean of their areas."""
-    intersection = measure_intersection(boxes, index, other_boxes, other_index)
-    if not intersection > 0:
-        return 0.0
-    return intersection / math.sqrt(
-        (measure_area(boxes, index) + 1e-6) * (measure_area(other_boxes, other_index) + 1e-6)
-    )
+def gather_fields(boxes: Array, indexes: Array) -> Array:
+    """Return float32[FIELD_COUNT, len(indexes)]. A loop over its columns vectorizes."""
+    fields = np.empty((FIELD_COUNT, len(indexes)), float32)
+    for position, index in enumerate(indexes):
+        for axis in range(4):
+            fields[axis, position] = boxes[index, axis]
+        area = max(boxes[index, 2] - boxes[index, 0], 0) * max(boxes[index, 3] - boxes[index, 1], 0)
+        fields[4, position] = 1 / math.sqrt(area + 1e-6)
+    return fields
+
+
+@compile_inline
+def read_fields(fields: Array, position: int) -> tuple[float, ...]:
+    return fields[0, position], fields[1, position], fields[2, position], fields[3, position], fields[4, position]
+
+
+@compile_inline
+def measure_overlap(box: tuple[float, ...], fields: Array, position: int) -> float:
+    """Return the intersection of `box` and a column of `fields`, relative to the geometric mean of their areas."""
+    width = max(min(box[2], fields[2, position]) - max(box[0], fields[0, position]), float32(0))
+    height = max(min(box[3], fields[3, position]) - max(box[1], fields[1, position]), float32(0))
+    overlap: float = width * height * box[4] * fields[4, position]
+    return overlap
 
 
 @compile_inline

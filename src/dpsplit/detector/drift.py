@@ -22,6 +22,8 @@ Drift: TypeAlias = NDArray[np.float64]
 SIDE_DEVIATIONS = np.array([0.1, 0.16, 0.1, 0.05])
 # The correlation of two offsets falls to 1/e in this time.
 CORRELATION_TIME_S = 20.0
+# The offsets change at this interval, by a fifth of their deviation.
+_STEP_INTERVAL_S = 0.4
 # The columns drift independently, so that an accomplice's known box does not reveal the offset of a neighbour's.
 COLUMN_COUNT = 5
 NO_DRIFT = np.zeros((COLUMN_COUNT, 4))
@@ -57,9 +59,11 @@ class DriftProcess:
         self._timestamp_s = -math.inf
 
     def draw_drift(self, timestamp_s: float) -> Drift:
-        correlation = math.exp(-abs(timestamp_s - self._timestamp_s) / CORRELATION_TIME_S)
-        self._drift = _advance_drift(self._drift, correlation, draw_uniforms(COLUMN_COUNT, 4, 2))
-        self._timestamp_s = timestamp_s
+        elapsed_s = abs(timestamp_s - self._timestamp_s)
+        if elapsed_s >= _STEP_INTERVAL_S:
+            correlation = math.exp(-elapsed_s / CORRELATION_TIME_S)
+            self._drift = _advance_drift(self._drift, correlation, draw_uniforms(COLUMN_COUNT, 4, 2))
+            self._timestamp_s = timestamp_s
         return self._drift
 
 

@@ -50,6 +50,7 @@ _TORSO_CLEARANCE_RANGE = (0.15, 0.27)  # from the body's top to its own, relativ
 _TORSO_WIDTH_RANGE = (0.6, 0.75)  # relative to the body's
 _TORSO_SCORE_RANGE = (0.5, 0.7)  # the body's score, relative to its own
 _SMALL_EXTENT = 10  # The grid hardly separates smaller objects, so their share of a full clip falls steeply.
+_JITTER_UNIFORM_COUNT = 8  # of one object: two for each component of its state
 _MAX_CORNERS = (FRAME_WIDTH, FRAME_HEIGHT) * 2
 
 _VALUES = describe_input(types.float64, 1)
@@ -284,54 +285,59 @@ def draw_emitted_indexes(emissions: Emissions) -> NDArray[np.intp]:
     return indexes
 
 
-@compile_kernel(describe_input(types.intp, 1), _TABLE, _TABLE, _TABLE, _VALUES, _TABLE, _TABLE, is_short=True)
-def _perturb_objects(
-    indexes: Array,
+@compile_kernel(
+    _TABLE, _TABLE, _TABLE, describe_input(types.intp, 1), _VALUES, ROWS, *[_VALUES] * 2, _TABLE, _VALUES, is_short=True
+)
+def _draw_states(
     states: Array,
     deviations: Array,
     drift_scales: Array,
+    class_indexes: Array,
+    weights: Array,
+    rivalries: Array,
+    probabilities: Array,
     stillness: Array,
     drift: Array,
     uniforms: Array,
-) -> tuple[int, Array]:
-    """Return the status of the object count, and the first objects' states with drift and jitter.
+) -> tuple[int, Array, Array]:
+    """Return the status of the object count, and the first objects' classes and states, with drift and jitter.
 
-    `uniforms` has a row of nine values for each of `indexes`.
+    `uniforms` has 3 values per candidate, 1 for the overlap, and `_JITTER_UNIFORM_COUNT` per returned object.
     """
+    count = len(weights)
+    indexes = _choose_indexes(
+        weights, rivalries, probabilities, _compute_rates(states, probabilities, stillness), uniforms
+    )
     object_count = 0.0
-    for row, index in enumerate(indexes):
-        object_count += STILL_WEIGHT if uniforms[row, 8] < stillness[index] else 1.0
+    for index in indexes:
+        object_count += STILL_WEIGHT if uniforms[2 * count + 1 + index] < stillness[index] else 1.0
     status = -1
     for min_count in MIN_OBJECT_COUNTS:
         status += object_count >= min_count
     perturbed = np.empty((min(len(indexes), MAX_CELL_COUNT), 4))
+    emitted_classes = np.empty(len(perturbed), np.intp)
     for row in range(len(perturbed)):
         index = indexes[row]
+        emitted_classes[row] = class_indexes[index]
         offsets = interpolate_drift(drift, states[index, 0])
         for axis in range(4):
-            jitter = convert_to_normal(uniforms[row, 2 * axis], uniforms[row, 2 * axis + 1]) * deviations[index, axis]
+            position = 3 * count + 1 + row * _JITTER_UNIFORM_COUNT + 2 * axis
+            jitter = convert_to_normal(uniforms[position], uniforms[position + 1]) * deviations[index, axis]
             perturbed[row, axis] = states[index, axis] + offsets[axis] * drift_scales[index, axis] + jitter
-    return status, perturbed
+    return status, perturbed, emitted_classes
 
 
 def draw_objects(observation: Observation) -> EmittedObjects:
     emissions = observation.emissions
-    indexes = draw_emitted_indexes(emissions)
-    uniforms = draw_uniforms(len(indexes) + 1, 9)  # the last row is for the view's statuses
-    status, states = _perturb_objects(
-        indexes,
-        emissions.states,
-        emissions.jitter_deviations,
-        emissions.drift_scales,
-        emissions.stillness,
-        observation.drift,
-        uniforms,
-    )
+    count = len(emissions.weights)
+    # The last two values are for the view's statuses.
+    uniforms = draw_uniforms(3 * count + 1 + _JITTER_UNIFORM_COUNT * min(count, MAX_CELL_COUNT) + 2)
+    status, states, class_indexes = _draw_states(*emissions, observation.drift, uniforms)
     if uniforms.item(-1) < observation.covered_probability:
         status = COVERED_STATUS
     elif uniforms.item(-2) < observation.moved_probability:
         status = MOVED_STATUS
-    return EmittedObjects(status, states, emissions.class_indexes[indexes[:MAX_CELL_COUNT]], observation.is_slow)
+    return EmittedObjects(status, states, class_indexes, observation.is_slow)
 
 
 def select_cells(observation: Observation, *, layout: ReleaseLayout, sequence: int) -> CleanCells:

@@ -97,10 +97,15 @@ class Letterbox:
 
     def map_box_to_source(self, box: Sequence[float]) -> list[float]:
         """Convert (x0, y0, x1, y1) from input pixels to source pixels, clipped to the image."""
-        axes = zip(
-            box, self.offset * 2, self.content_size * 2, (self.source_width, self.source_height) * 2, strict=True
-        )
-        return [min(1, max(0, (value - offset) / size)) * source_size for value, offset, size, source_size in axes]
+        left, top = self.offset
+        width, height = self.content_size
+        x0, y0, x1, y1 = box
+        return [
+            min(1, max(0, (x0 - left) / width)) * self.source_width,
+            min(1, max(0, (y0 - top) / height)) * self.source_height,
+            min(1, max(0, (x1 - left) / width)) * self.source_width,
+            min(1, max(0, (y1 - top) / height)) * self.source_height,
+        ]
 
 
 def get_planes(pixels: Pixels) -> Pixels:

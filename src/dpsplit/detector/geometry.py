@@ -1,7 +1,6 @@
 """The outputs of the network, as training and inference share them, and the box candidates that they encode."""
 
 import functools
-import math
 
 import numpy as np
 from numba import types
@@ -25,6 +24,7 @@ BASE_SHIFT, RELATIVE_SHIFT = 0.3, 0.06
 MAX_LOGIT, SIGNED_STEPS, ZERO_CODE = 6.0, 127, 128
 _CODE_VALUES = ((np.arange(256) - ZERO_CODE) * MAX_LOGIT / SIGNED_STEPS).astype(np.float32)
 _SCORES = 1 / (1 + np.exp(-_CODE_VALUES))
+_SIZES = BASE_SIZE * np.exp(LOG_SIZE_GAIN * _CODE_VALUES.astype(np.float64))  # in strides
 
 
 @functools.cache
@@ -49,10 +49,17 @@ def _decode_codes(
     while min_code < len(_SCORES) and _SCORES[min_code] < min_score:
         min_code += 1
     next_rows = np.zeros(len(_SCORES), np.int64)  # by code: first its count, and then the row of its next candidate
+    positions = np.empty(len(codes), np.int32)  # those with a candidate
+    position_count = 0
     for position in range(len(codes)):
+        has_candidate = False
         for class_index in range(class_count):
-            if codes[position, BOX_VALUE_COUNT + class_index] >= min_code:
-                next_rows[codes[position, BOX_VALUE_COUNT + class_index]] += 1
+            code = codes[position, np.uint64(BOX_VALUE_COUNT + class_index)]
+            if code >= min_code:
+                next_rows[code] += 1
+                has_candidate = True
+        positions[position_count] = position
+        position_count += has_candidate
     total_count = 0
     for code in range(len(_SCORES) - 1, -1, -1):
         count = next_rows[code]
@@ -60,7 +67,7 @@ def _decode_codes(
         total_count += count
     candidates = np.empty((min(total_count, max_count), 6), np.float32)
     for class_index in range(class_count - 1, -1, -1):
-        for position in range(len(codes) - 1, -1, -1):
+        for position in positions[:position_count][::-1]:
             code = codes[position, BOX_VALUE_COUNT + class_index]
             if code < min_code or next_rows[code] >= max_count:
                 continue
@@ -68,7 +75,7 @@ def _decode_codes(
             next_rows[code] += 1
             stride = strides[position, 0]
             for axis in range(2):
-                size = BASE_SIZE * stride * math.exp(LOG_SIZE_GAIN * _CODE_VALUES[codes[position, 2 + axis]])
+                size = stride * _SIZES[codes[position, 2 + axis]]
                 shift = _CODE_VALUES[codes[position, axis]] * (BASE_SHIFT * stride + RELATIVE_SHIFT * size)
                 candidates[row, axis] = centers[position, axis] + shift - size / 2
                 candidates[row, 2 + axis] = centers[position, axis] + shift + size / 2

@@ -12,7 +12,7 @@ from dpsplit.detector.geometry import LEVEL_STRIDES, decode_candidates
 from dpsplit.detector.graphs import Graphs, Session
 from dpsplit.detector.model import Model
 from dpsplit.detector.spec import NetworkName
-from dpsplit.detector.subnormals import flush_subnormals
+from dpsplit.detector.subnormals import call_without_subnormals
 
 Arrays: TypeAlias = dict[str, NDArray[Any]]
 
@@ -51,6 +51,10 @@ class Network:
     def __init__(self, graphs: Graphs, model: Model, content_height: int = FRAME_HEIGHT) -> None:
         height = math.ceil(content_height / LEVEL_STRIDES[-1]) * LEVEL_STRIDES[-1]
         self._rows = (FRAME_HEIGHT - height) // 2, (FRAME_HEIGHT + height) // 2
+        self._input_rows = {
+            name: {key: slice(*(row * shape[1] // FRAME_HEIGHT for row in self._rows)) for key, shape in shapes.items()}
+            for name, shapes in INPUT_SHAPES.items()
+        }
         self._graphs = graphs
         self.background = BackgroundModel()
         self.preferred_name: NetworkName = "large"
@@ -85,11 +89,12 @@ class Network:
         motion = self.background.compute_features(pixels, timestamp_s)
         return {"image": stack_blocks(get_planes(pixels))[None], "motion": stack_blocks(motion)[None]}
 
-    @flush_subnormals()
     def detect_objects(self, inputs: Arrays) -> Boxes:
         """Return the candidates for the inputs of `observe_frame`, by descending score."""
-        arrays = {name: self._crop_rows(array) for name, array in convert_inputs(inputs, self.name).items()}
-        (codes,) = self._sessions[self.name].run(None, arrays)
+        name = self.name
+        inputs = convert_inputs(inputs, name)
+        arrays = {key: inputs[key][:, rows] for key, rows in self._input_rows[name].items()}
+        (codes,) = call_without_subnormals(self._sessions[name].run, None, arrays)
         return decode_candidates(
             codes[0],
             class_count=len(self.model.class_names),
@@ -97,7 +102,3 @@ class Network:
             max_count=MAX_CANDIDATE_COUNT,
             rows=self._rows,
         )
-
-    def _crop_rows(self, array: Pixels) -> Pixels:
-        top, bottom = (row * array.shape[1] // FRAME_HEIGHT for row in self._rows)
-        return array[:, top:bottom]

@@ -12,7 +12,7 @@ import numpy as np
 from numba import types
 from numpy import float32, int32, uint8, uint16, uint32
 
-from dpsplit.detector.box_kernels import ROWS, ramp_value
+from dpsplit.detector.box_kernels import ROWS, gather_fields, measure_overlap, ramp_value, read_fields
 from dpsplit.detector.compilation import Array, compile_inline, compile_kernel, describe_input
 from dpsplit.detector.frames import Boxes, Pixels
 
@@ -134,20 +134,14 @@ def _average_hypotheses(costs: Array, scale_count: int, uprightness: float) -> t
 @compile_inline
 def _share_corrections(candidates: Array, corrections: Array, motions: Array) -> None:
     """Add to each motion the mean of `corrections`, weighted by their last row and by the squared overlap."""
-    fields = np.empty((5, len(candidates)), float32)  # the corners, and the inverse of the area
+    fields = gather_fields(candidates, np.arange(len(candidates)))
     for index in range(len(candidates)):
-        for axis in range(4):
-            fields[axis, index] = candidates[index, axis]
-        area = max(fields[2, index] - fields[0, index], 0) * max(fields[3, index] - fields[1, index], 0)
-        fields[4, index] = 1 / (area + 1e-6)
-    for index in range(len(candidates)):
-        x0, y0, x1, y1 = fields[0, index], fields[1, index], fields[2, index], fields[3, index]
-        x = y = log_scale = float32(0)
-        total = float32(1e-3)
+        box = read_fields(fields, index)
+        x = y = log_scale = 0.0
+        total = 1e-3
         for other in range(len(candidates)):
-            width = max(min(x1, fields[2, other]) - max(x0, fields[0, other]), float32(0))
-            height = max(min(y1, fields[3, other]) - max(y0, fields[1, other]), float32(0))
-            weight = width * height * fields[4, index] * width * height * fields[4, other] * corrections[3, other]
+            overlap = measure_overlap(box, fields, other)
+            weight = overlap * overlap * corrections[3, other]
             x += weight * corrections[0, other]
             y += weight * corrections[1, other]
             log_scale += weight * corrections[2, other]

@@ -6,41 +6,47 @@ import numpy as np
 from numba import types
 from numpy.typing import NDArray
 
-from dpsplit.detector.box_kernels import ROWS, measure_overlap, order_by_score, ramp_value
+from dpsplit.detector.box_kernels import FIELD_COUNT, ROWS, gather_fields, measure_overlap, order_by_score, ramp_value
 from dpsplit.detector.compilation import Array, compile_kernel
 from dpsplit.detector.frames import Boxes
 
 _SNAPSHOT_COUNT, _SNAPSHOT_INTERVAL_S = 5, 1.0
 _MAX_SNAPSHOT_BOX_COUNT = 64
+_WEIGHT_COLUMN = FIELD_COUNT
 # Each pair is the start and the end of a ramp. A parked car lies beyond the ends, so its plate changes nothing.
-_SCORE_RANGE, _OVERLAP_RANGE = (0.2, 0.3), (0.65, 0.85)
+_SCORE_RANGE, _OVERLAP_RANGE = (0.2, 0.3), (np.float32(0.65), np.float32(0.85))
 _MATCH_RANGE = (0.45, 0.75)  # the fraction of the snapshots that have a box in the same position
 
 
 @compile_kernel(ROWS, types.float32[:, :, ::1], types.int64, is_short=True)
 def _measure_stillness(candidates: Array, snapshots: Array, replaced_index: int) -> Array:
     """Afterwards store the best candidates in the snapshot `replaced_index`, unless that is negative."""
-    stillness = np.zeros(len(candidates), np.float32)
     indexes = order_by_score(candidates, _SCORE_RANGE[0])
-    for snapshot in snapshots:
-        box_count = 0
-        while box_count < len(snapshot) and snapshot[box_count, 4] > 0:
-            box_count += 1
-        for index in indexes:
-            support = 0.0
-            for other in range(box_count):
-                overlap = measure_overlap(candidates, index, snapshot, other)
-                support = max(support, ramp_value(overlap, _OVERLAP_RANGE) * snapshot[other, 4])
-            stillness[index] += support / len(snapshots)
-    for index in indexes:
-        stillness[index] = ramp_value(stillness[index], _MATCH_RANGE) * ramp_value(candidates[index, 4], _SCORE_RANGE)
+    fields = gather_fields(candidates, indexes)
+    supports = np.zeros((len(snapshots), len(indexes)), np.float32)
+    for snapshot_index in range(len(snapshots)):
+        for row in range(snapshots.shape[1]):
+            box = snapshots[snapshot_index, row]
+            weight = box[_WEIGHT_COLUMN]
+            if not weight:
+                break
+            box_fields = (box[0], box[1], box[2], box[3], box[4])
+            for position in range(len(indexes)):
+                support = ramp_value(measure_overlap(box_fields, fields, position), _OVERLAP_RANGE) * weight
+                supports[snapshot_index, position] = max(supports[snapshot_index, position], support)
+    stillness = np.zeros(len(candidates), np.float32)
+    for position, index in enumerate(indexes):
+        total = 0.0
+        for snapshot_index in range(len(snapshots)):
+            total += supports[snapshot_index, position] / len(snapshots)
+        stillness[index] = ramp_value(total, _MATCH_RANGE) * ramp_value(candidates[index, 4], _SCORE_RANGE)
     if replaced_index >= 0:
         for row in range(snapshots.shape[1]):
-            snapshots[replaced_index, row, 4] = 0
+            snapshots[replaced_index, row, _WEIGHT_COLUMN] = 0
             if row < len(indexes):
-                for column in range(4):
-                    snapshots[replaced_index, row, column] = candidates[indexes[row], column]
-                snapshots[replaced_index, row, 4] = ramp_value(candidates[indexes[row], 4], _SCORE_RANGE)
+                for column in range(FIELD_COUNT):
+                    snapshots[replaced_index, row, column] = fields[column, row]
+                snapshots[replaced_index, row, _WEIGHT_COLUMN] = ramp_value(candidates[indexes[row], 4], _SCORE_RANGE)
     return stillness
 
 
@@ -48,8 +54,8 @@ class StillnessMonitor:
     """Compares the candidates with snapshots of the last seconds. Only the timestamps decide which frames those are."""
 
     def __init__(self) -> None:
-        # Rows of a box and its weight, by descending weight.
-        self._snapshots = np.zeros((_SNAPSHOT_COUNT, _MAX_SNAPSHOT_BOX_COUNT, 5), np.float32)
+        # Rows of a box's fields and its weight, by descending weight.
+        self._snapshots = np.zeros((_SNAPSHOT_COUNT, _MAX_SNAPSHOT_BOX_COUNT, FIELD_COUNT + 1), np.float32)
         self._snapshot_s = -math.inf
         self._snapshot_index = 0
 

@@ -1,28 +1,30 @@
 """Some x86 processors are far slower on subnormal floats. Hostile weights could produce them for chosen pixels."""
 
-import contextlib
 import ctypes
 import platform
-from collections.abc import Iterator
+from collections.abc import Callable
+from typing import Any, TypeVar
 
+_Result = TypeVar("_Result")
 _Environment = ctypes.c_uint32 * 8  # fenv_t on x86-64, which ends with the MXCSR register
-_FLUSH_TO_ZERO_BIT, _DENORMALS_ARE_ZERO_BIT = 1 << 15, 1 << 6
+_FLUSH_TO_ZERO_BIT = 1 << 15
+_DENORMALS_ARE_ZERO_BIT = 1 << 6
 _IS_X86_64 = platform.machine() == "x86_64"
 
 _libc = ctypes.PyDLL(None)
 
 
-@contextlib.contextmanager
-def flush_subnormals() -> Iterator[None]:
-    """On x86-64, treat subnormals as zero in this thread during the block. The block must not run a mechanism."""
+def call_without_subnormals(function: Callable[..., _Result], *arguments: Any) -> _Result:
+    """On x86-64, treat subnormals as zero in this thread during the call. `function` must not run a mechanism."""
     if not _IS_X86_64:
-        yield
-        return
-    _libc.fegetenv(original := _Environment())
-    modified = _Environment.from_buffer_copy(original)
-    modified[-1] |= _FLUSH_TO_ZERO_BIT | _DENORMALS_ARE_ZERO_BIT
-    _libc.fesetenv(modified)
+        return function(*arguments)
+    environment = _Environment()
+    _libc.fegetenv(environment)
+    original_register = environment[-1]
+    environment[-1] = original_register | _FLUSH_TO_ZERO_BIT | _DENORMALS_ARE_ZERO_BIT
+    _libc.fesetenv(environment)
     try:
-        yield
+        return function(*arguments)
     finally:
-        _libc.fesetenv(original)
+        environment[-1] = original_register
+        _libc.fesetenv(environment)

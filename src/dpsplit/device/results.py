@@ -81,20 +81,18 @@ class ResultFormat:
         A row has the low bits of its identifier, and `reply` the whole one.
         """
         track_ids = {each % TRACK_ID_MODULUS: each for each in list_track_ids(reply)} if reply else {}
-        return tuple(
-            Box(
-                class_names[int(class_index)],
-                round(score, 3),
-                *corners,
-                None if track_id == NO_TRACK else track_ids.get(track_id, int(track_id)),
-            )
-            for *input_corners, score, class_index, track_id in boxes.tolist()
-            if score >= self.min_score
-            and class_index < len(class_names)
-            and (corners := self.map_corners(input_corners))
-        )
+        converted = []
+        for x0, y0, x1, y1, score, class_index, track_id in boxes.tolist():
+            if score < self.min_score or not class_index < len(class_names):
+                continue
+            corners = self.map_corners((x0, y0, x1, y1))
+            if corners:
+                whole_id = None if track_id == NO_TRACK else track_ids.get(track_id, int(track_id))
+                converted.append(Box(class_names[int(class_index)], round(1000 * score) / 1000, *corners, whole_id))
+        return tuple(converted)
 
     def map_corners(self, corners: Sequence[float]) -> tuple[float, float, float, float] | None:
         """Return one box in source pixels, or None if it has no area there."""
-        x0, y0, x1, y1 = (round(10 * value) / 10 for value in self.letterbox.map_box_to_source(corners))
-        return (x0, y0, x1, y1) if x0 < x1 and y0 < y1 else None
+        x0, y0, x1, y1 = self.letterbox.map_box_to_source(corners)
+        rounded = round(10 * x0) / 10, round(10 * y0) / 10, round(10 * x1) / 10, round(10 * y1) / 10
+        return rounded if rounded[0] < rounded[2] and rounded[1] < rounded[3] else None
