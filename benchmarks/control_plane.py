@@ -57,6 +57,7 @@ FPS = 15
 CAMERA = Camera(view=CameraView(fps=FPS, warp_secret=bytes(32)))
 STEADY_AGE_S, RENEWAL_INTERVAL_S = 3600, 260
 SLICE_COUNT = 20  # per second
+SHOWN_SECOND_COUNT = 30
 STORE_PAUSE_S = 8
 QUOTA_INTERVAL_S, MAX_CREDIT_S = 0.005, 0.01
 START_RATE_PER_S = 1000  # of devices, before the measurement
@@ -323,6 +324,7 @@ def run_scenario(directory, options):
         report |= {
             "mean_share": round(shares.mean(), 5),
             "min_share": round(shares.min(), 5),
+            "shares_by_second": shares[:SHOWN_SECOND_COUNT].round(3).tolist(),
             "final_share": round(shares[-1], 5),
             "last_second_below_95_percent": recovery_s if recovery_s < len(shares) else None,
         }

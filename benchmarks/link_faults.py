@@ -38,7 +38,7 @@ def summarize_report(report, scenario):
     event_times_s = {
         fault["at_s"] + offset_s for fault in scenario["faults"] for offset_s in (0, fault.get("duration_s", 0))
     }
-    edge_faults = [fault for fault in report["faults"] if fault["role"] == "edge"]
+    edge_faults = [fault for fault in report["faults"] if fault["role"] == "edge" and fault["action"] == "kill"]
     summary = {
         "violations": len(report["violations"]),
         "skipped_frames": report["frames"]["skipped"],
