@@ -90,7 +90,27 @@ async def test_open_incarnation_names_the_serving_version(deployment, device_run
         assert (await device_run.open_incarnation()).latest_version == expected_version
 
 
-async def test_largest_request_fits_into_one_datagram(deployment, device_run):
+async def test_opening_call_reserves_once_and_only_for_the_run_that_it_opens(device_run, operator):
+    async def open_run(run, expected_incarnation, total, replica_index=0):
+        reservation = budget_messages.ReserveBudgetRequest(expected_incarnation + 1, total, 0, lease_s=200)
+        request = budget_messages.OpenIncarnationRequest(expected_incarnation, run.nonce, reservation=reservation)
+        return await run.call_method(budget_messages.OPEN_INCARNATION, request, replica_index)
+
+    run = DeviceRun(device_run.runtime)
+    refused = await open_run(run, 0, 500)  # `device_run` holds the incarnation that this reservation names
+    assert not refused.is_opened and refused.reservation is None
+    for replica_index in (0, 1):
+        response = await open_run(run, 1, 300, replica_index)
+        grant = verify_statement(response.reservation.grant, budget_messages.Grant, run.runtime.credentials.trust)
+        assert (grant.incarnation, grant.cumulative_total) == (2, 300)
+    misnumbered = await open_run(run, 2, 500)
+    assert misnumbered.is_opened and misnumbered.reservation is None
+    account = await read_account(operator)
+    assert (account.incarnation, account.feature_spend, account.lease_s) == (2, 300, 200)
+
+
+@pytest.mark.parametrize("is_recorded", [False, True])
+async def test_largest_request_fits_into_one_datagram(deployment, device_run, is_recorded):
     name, digest, count = "n" * 63, bytes(32), 2**63 - 1
     await enroll_devices(deployment, [name])
     statements = (
@@ -99,9 +119,12 @@ async def test_largest_request_fits_into_one_datagram(deployment, device_run):
     )
     stored_grant, stored_version = (Signed(encode_message(statement), bytes(64)) for statement in statements)
     device = deployment.build_runtime(Role.DEVICE, name)
+    reservation = budget_messages.ReserveBudgetRequest(
+        count, count, 0, lease_s=budget_messages.MAX_GRANT_S, min_release_cost=2**32 - 1, known_spend=count
+    )
     response = await DeviceRun(device).open_incarnation(
-        digest,
-        **dict.fromkeys(["file_id", "rgb_source_id", "board_id", "hardware_id"], digest),
+        **dict.fromkeys(["board_id", "hardware_id"] + ["source_id", "file_id", "rgb_source_id"] * is_recorded, digest),
+        reservation=None if is_recorded else reservation,
         settings=CameraSettings("balanced", count, count, 29.97, "v" * 64),
         certificate_expires_at_s=device.credentials.expires_at_s,
         credential_number=2**16 - 1,

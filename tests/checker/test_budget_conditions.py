@@ -54,6 +54,23 @@ def test_release_before_its_grant_is_a_violation(script, assert_violation):
     assert_violation("B3", "sequence 1 left before a grant covered it")
 
 
+@pytest.mark.parametrize(
+    ("total", "stored_spend", "condition", "fragment"),
+    [
+        (LIMITS.cap, LIMITS.cap, "B3", "left before a grant covered it"),
+        (FIRST_BLOCK, FIRST_BLOCK - 1, "B1", "was granted"),
+    ],
+)
+def test_grant_of_an_opening_call_is_checked(script, assert_violation, total, stored_spend, condition, fragment):
+    with script.record_history():
+        device = ScriptedDevice(script, "camera")
+        device.open_with_reservation(total)
+        device.load_version(1)
+        device.process_frames(range(10))
+        device.change_account(feature_spend=stored_spend)
+    assert_violation(condition, fragment)
+
+
 def test_crash_loop_is_within_the_forfeit_bound(script):
     with script.record_history():
         for index in range(5):

@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+from unittest import mock
 
 from dpsplit.accountant.ledger import BudgetPlan
 from dpsplit.administration.operator_client import open_operator_client
@@ -47,8 +48,9 @@ class LinkedRun:
 
     async def request_grant(self, total):
         """Open an incarnation, and return the total that it is granted."""
-        await self.link.open_incarnation(None)
-        await self.link._reserve_budget(budget_messages.ReserveBudgetRequest(self.inputs[-1].incarnation, total, 0))
+        with mock.patch.object(Budget, "build_request", return_value=budget_messages.ReserveBudgetRequest(0, total, 0)):
+            await self.link.open_incarnation(None)
+        await self.link._apply_reservation(self.link._first_reservation)
         return self.inputs[-1].granted_total
 
 

@@ -152,6 +152,19 @@ class ScriptedDevice(ScriptedProcess):
         self.account = script.accounts.get(name) or ledger.create_account(name, bytes(32), plan)
         self.open_incarnation(version)
 
+    def open_with_reservation(self, total):
+        reservation = budget_messages.ReserveBudgetRequest(self.account.incarnation + 1, total, 0)
+        request = budget_messages.OpenIncarnationRequest(
+            self.account.incarnation, os.urandom(32), reservation=reservation
+        )
+        self.account = ledger.reserve_budget(ledger.open_incarnation(self.account, request), reservation)
+        self.spend = 0
+        self.granted_total = self.account.incarnation_total
+        grant = add_dummy_signature(budget_messages.Grant(self.name, self.account.incarnation, self.granted_total))
+        granted = budget_messages.ReserveBudgetResponse(grant, self.account.unreserved_budget, 1)
+        response = budget_messages.OpenIncarnationResponse(True, self.account.incarnation, 1, reservation=granted)
+        self.record_call(budget_messages.OPEN_INCARNATION, request, response)
+
     def open_incarnation(self, version=1):
         request = budget_messages.OpenIncarnationRequest(self.account.incarnation, os.urandom(32))
         self.account, self.spend = ledger.open_incarnation(self.account, request), 0

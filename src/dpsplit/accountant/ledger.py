@@ -204,6 +204,13 @@ def open_incarnation(
     )
 
 
+def find_first_reservation(account: Account, request: OpenIncarnationRequest) -> ReserveBudgetRequest | None:
+    """Return the request's reservation, if it is for the open run, and the request has opened that."""
+    reservation = request.reservation
+    is_own_run = reservation and account.nonce == request.nonce and account.incarnation == reservation.incarnation
+    return reservation if is_own_run else None
+
+
 def close_incarnation(account: Account, incarnation: int) -> Account:
     """End the run and its lease. A delayed reservation of that run is then refused."""
     if incarnation != account.incarnation or not account.nonce:

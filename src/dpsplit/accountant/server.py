@@ -144,16 +144,23 @@ class _Accountant:
             )
             return grant is not None and grant.incarnation > account.restored_incarnation
 
-        account, is_lease_expired = await self._update_account(
-            caller,
-            lambda account, is_expired: ledger.open_incarnation(
+        def open_run(account: Account, is_expired: bool) -> Account:
+            account = ledger.open_incarnation(
                 account,
                 request,
                 is_lease_expired=is_expired or is_lease_outdated(account),
                 restore_version=restore_version,
-            ),
+            )
+            reservation = ledger.find_first_reservation(account, request)
+            return self._apply_reservation(account, reservation) if reservation else account
+
+        account, is_lease_expired = await self._update_account(
+            caller,
+            open_run,
             stored_grant=request.stored_grant,
+            renews_lease=lambda account: ledger.find_first_reservation(account, request) is not None,
         )
+        reservation = ledger.find_first_reservation(account, request)
         source_ids = request.source_id, request.file_id, request.rgb_source_id
         return budget_messages.OpenIncarnationResponse(
             is_opened=account.nonce == request.nonce,
@@ -163,6 +170,7 @@ class _Accountant:
             is_leased=ledger.is_leased(account, request) and not (is_lease_expired or is_lease_outdated(account)),
             required_profile=ledger.find_required_profile(account, request),
             restore_version=restore_version,
+            reservation=self._build_grant_response(account, reservation) if reservation else None,
         )
 
     async def close_incarnation(
@@ -176,12 +184,19 @@ class _Accountant:
     ) -> budget_messages.ReserveBudgetResponse:
         account, _ = await self._update_account(
             caller,
-            lambda account, _: ledger.reserve_budget(
-                account, request, is_offloading_stopped=self._runtime.fleet.statement.is_offloading_stopped
-            ),
+            lambda account, _: self._apply_reservation(account, request),
             stored_grant=request.stored_grant,
-            renews_lease=True,
+            renews_lease=lambda account: True,
         )
+        return self._build_grant_response(account, request)
+
+    def _apply_reservation(self, account: Account, request: budget_messages.ReserveBudgetRequest) -> Account:
+        is_offloading_stopped = self._runtime.fleet.statement.is_offloading_stopped
+        return ledger.reserve_budget(account, request, is_offloading_stopped=is_offloading_stopped)
+
+    def _build_grant_response(
+        self, account: Account, request: budget_messages.ReserveBudgetRequest
+    ) -> budget_messages.ReserveBudgetResponse:
         grant = budget_messages.Grant(
             account.device_id,
             account.incarnation,
@@ -275,7 +290,7 @@ class _Accountant:
         transition: Callable[[Account, bool], Account],
         *,
         stored_grant: Signed | None = None,
-        renews_lease: bool = False,
+        renews_lease: Callable[[Account], bool] = lambda account: False,
     ) -> tuple[Account, bool]:
         """Return `transition(account, is_lease_expired)` once that is durable, and whether the lease had expired."""
         key = records.get_account_key(caller.name)
@@ -295,7 +310,7 @@ class _Accountant:
             new_account = transition(account, is_lease_expired)
             if ledger.needs_certificate(new_account, time.time()):
                 raise UnavailableError(budget_messages.UNKNOWN_CERTIFICATE_TEXT)
-            if new_account == account and not renews_lease:
+            if new_account == account and not renews_lease(account):
                 return account, is_lease_expired
             if await self._store.commit_transaction(
                 Transaction({key: entry.revision}, {key: encode_record(new_account)})

@@ -10,6 +10,7 @@ import time
 import zlib
 from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -60,6 +61,12 @@ def delete_oldest_frame_limits(directory: Path) -> None:
         path.unlink()
 
 
+class _Reservation(NamedTuple):
+    request: budget_messages.ReserveBudgetRequest
+    response: budget_messages.ReserveBudgetResponse
+    sent_at_s: float  # the boot time at which the answered attempt started
+
+
 class AccountLink:
     def __init__(
         self,
@@ -105,6 +112,7 @@ class AccountLink:
         self._spend_record = SpendRecord(runtime, "feature")
         self._is_low = asyncio.Event()
         self._incarnation = 0
+        self._first_reservation: _Reservation | None = None  # of the open incarnation, until it is applied
         self._announced_version = 0
         self._restore_renewal: asyncio.TimerHandle | None = None
         self.has_grant = asyncio.Event()
@@ -146,9 +154,20 @@ class AccountLink:
         # A restore can forget the lease that this board waits for. That lease then ends within `MAX_GRANT_S`.
         leased_restore_version: int | None = None
         lost_lease_ends_at_s, restored_incarnation = math.inf, -1
+
+        def verify_response(response: budget_messages.OpenIncarnationResponse) -> None:
+            if response.reservation:
+                self._verify_grant(response.reservation, request.expected_incarnation + 1)
+
         while True:
-            response, _ = await self._call_accountants(budget_messages.OPEN_INCARNATION, request)
+            request = replace(request, reservation=self._build_first_reservation(request.expected_incarnation + 1))
+            response, sent_at_s = await self._call_accountants(
+                budget_messages.OPEN_INCARNATION, request, verify_response
+            )
             if response.is_opened:
+                self._first_reservation = None
+                if request.reservation and response.reservation:
+                    self._first_reservation = _Reservation(request.reservation, response.reservation, sent_at_s)
                 self._incarnation = response.incarnation
                 first_frame_index = max(response.frame_limit, self._frame_limit)
                 self._handle_input(transitions.IncarnationOpened(response.incarnation, first_frame_index))
@@ -173,6 +192,18 @@ class AccountLink:
             if not is_lease_unknown:  # a request for an incarnation from before the restore opens nothing
                 request = replace(request, expected_incarnation=response.incarnation)
 
+    def _build_first_reservation(self, incarnation: int) -> budget_messages.ReserveBudgetRequest | None:
+        """That of a recorded source depends on the frame limit in the response."""
+        if self._source_id:
+            return None
+        self._budget.forfeit_grant()  # no incarnation is open, and the new one counts its frames from 0
+        return replace(
+            self._budget.build_request(None),
+            incarnation=incarnation,
+            lease_s=self._compute_lease_s(),
+            known_spend=self._spend_record.spend,
+        )
+
     async def close_incarnation(self) -> None:
         """End the lease, so that a rebooted or another board can start at once. The run must release nothing more."""
         if self._incarnation:
@@ -187,9 +218,11 @@ class AccountLink:
         while True:
             while not budget.can_renew:  # noqa: ASYNC110 (the state machine has no events to wait for)
                 await asyncio.sleep(_UNSENT_POLL_INTERVAL_S)
-            lease_s = self._compute_lease_s()
-            request = replace(budget.build_request(self._source_id), stored_grant=self._stored_grant, lease_s=lease_s)
-            await self._reserve_budget(request)
+            reservation = self._first_reservation or await self._reserve_budget()
+            self._first_reservation = None
+            await self._apply_reservation(reservation)
+            request = reservation.request
+            lease_s = request.lease_s
             interval_s = min(_MAX_RENEWAL_INTERVAL_S, _RENEWAL_LEASE_FRACTION * lease_s) * random.uniform(0.75, 1)
             if budget.granted_total >= request.cumulative_total:
                 delays_s = generate_backoff_delays(max_delay_s=_MAX_RETRY_DELAY_S)
@@ -212,17 +245,28 @@ class AccountLink:
                 return
             await wait_with_timeout(self._is_low.wait(), min(delay_s, _SUSPENSION_POLL_INTERVAL_S))
 
-    async def _reserve_budget(self, request: budget_messages.ReserveBudgetRequest) -> None:
-        credentials = self._runtime.credentials
+    def _verify_grant(self, response: budget_messages.ReserveBudgetResponse, incarnation: int) -> None:
+        grant = verify_statement(response.grant, budget_messages.Grant, self._runtime.credentials.trust)
+        if (grant.device_id, grant.incarnation) != (self._runtime.name, incarnation):
+            raise PermissionDeniedError(f"the accountant returned another run's grant: {grant}")
 
-        def verify_grant(response: budget_messages.ReserveBudgetResponse) -> None:
-            grant = verify_statement(response.grant, budget_messages.Grant, credentials.trust)
-            if (grant.device_id, grant.incarnation) != (self._runtime.name, request.incarnation):
-                raise PermissionDeniedError(f"the accountant returned another run's grant: {grant}")
+    async def _reserve_budget(self) -> _Reservation:
+        request = replace(
+            self._budget.build_request(self._source_id),
+            stored_grant=self._stored_grant,
+            lease_s=self._compute_lease_s(),
+            known_spend=self._spend_record.spend,
+        )
+        response, sent_at_s = await self._call_accountants(
+            budget_messages.RESERVE_BUDGET,
+            replace(request, frame_limit=self._camera.extend_frame_limit(request.frame_limit)),
+            lambda response: self._verify_grant(response, request.incarnation),
+        )
+        return _Reservation(request, response, sent_at_s)
 
+    async def _apply_reservation(self, reservation: _Reservation) -> None:
+        request, response, sent_at_s = reservation
         frame_limit = self._camera.extend_frame_limit(request.frame_limit)
-        sent_request = replace(request, frame_limit=frame_limit, known_spend=self._spend_record.spend)
-        response, sent_at_s = await self._call_accountants(budget_messages.RESERVE_BUDGET, sent_request, verify_grant)
         self._spend_record.observe_spend(response.feature_spend)
         grant = decode_message(response.grant.body, budget_messages.Grant)
         if frame_limit > self._frame_limit and request.can_release(grant.cumulative_total):

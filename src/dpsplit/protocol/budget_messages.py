@@ -60,45 +60,7 @@ class Receipt(Statement, frozen=True):
     upload_digest: Digest
 
 
-class OpenIncarnationRequest(Struct, frozen=True, array_like=True):
-    """It has no field names on the wire, so that its largest form fits into one datagram."""
-
-    expected_incarnation: Count
-    nonce: Digest
-    source_id: Digest | None = None  # the keyed identifier of a recorded source
-    # A fenced process asks again; it succeeds only if an operator, not a later run, fenced it.
-    is_reopening: bool = False
-    file_id: Digest | None = None  # the identifier under which release 0.1 recorded the same source
-    board_id: Digest | None = None  # equal for runs that a file lock keeps from overlapping
-    settings: CameraSettings | None = None
-    hardware_id: Digest | None = None  # the same for a lock and a serial number, which also outlasts a reboot
-    certificate_expires_at_s: Annotated[int, Meta(ge=0, le=2**35)] = 0
-    # The latest signed statements that the device has. One that the store lacks proves that it was rolled back.
-    stored_grant: Signed | None = None
-    stored_version: Signed | None = None
-    rgb_source_id: Digest | None = None  # the identifier under which releases 0.2 and 0.3 recorded the same source
-    credential_number: Annotated[int, Meta(ge=0, lt=2**16)] = 0  # `Trust.number`; 0 if the device does not report it
-
-
-class OpenIncarnationResponse(Struct, frozen=True):
-    """If `is_opened` is false, nothing changed, and `incarnation` is the value to expect in the next request."""
-
-    is_opened: bool
-    incarnation: Count
-    latest_version: Count
-    frame_limit: Count = 0  # earlier runs may have released the source's frames below this index
-    is_leased: bool = False  # another board holds the lease
-    required_profile: str | None = None  # the enrolled profile, if its cap is below that of the request's settings
-    restore_version: Count = 0  # as in a grant
-
-
-class CloseIncarnationRequest(Struct, frozen=True):
-    """The run will use no further frame, so its lease ends."""
-
-    incarnation: Count
-
-
-class ReserveBudgetRequest(Struct, frozen=True):
+class ReserveBudgetRequest(Struct, frozen=True, omit_defaults=True):
     """Every number is cumulative within the incarnation, and the accountant only ever raises its record of each."""
 
     incarnation: Count
@@ -126,6 +88,47 @@ class ReserveBudgetResponse(Struct, frozen=True):
     is_closed: bool = False  # the budget waits for `dpsplit budget open`
     min_approval_serial: Count = 0  # of the fleet statement, which an edge and the network could withhold
     feature_spend: Count = 0  # of the account, without a restore's estimate
+
+
+class OpenIncarnationRequest(Struct, frozen=True, array_like=True):
+    """It has no field names on the wire, so that its largest form fits into one datagram."""
+
+    expected_incarnation: Count
+    nonce: Digest
+    source_id: Digest | None = None  # the keyed identifier of a recorded source
+    # A fenced process asks again; it succeeds only if an operator, not a later run, fenced it.
+    is_reopening: bool = False
+    file_id: Digest | None = None  # the identifier under which release 0.1 recorded the same source
+    board_id: Digest | None = None  # equal for runs that a file lock keeps from overlapping
+    settings: CameraSettings | None = None
+    hardware_id: Digest | None = None  # the same for a lock and a serial number, which also outlasts a reboot
+    certificate_expires_at_s: Annotated[int, Meta(ge=0, le=2**35)] = 0
+    # The latest signed statements that the device has. One that the store lacks proves that it was rolled back.
+    stored_grant: Signed | None = None
+    stored_version: Signed | None = None
+    rgb_source_id: Digest | None = None  # the identifier under which releases 0.2 and 0.3 recorded the same source
+    credential_number: Annotated[int, Meta(ge=0, lt=2**16)] = 0  # `Trust.number`; 0 if the device does not report it
+    # A live source's first one, for the incarnation that this request opens. It halves the work of a fleet's start.
+    reservation: ReserveBudgetRequest | None = None
+
+
+class OpenIncarnationResponse(Struct, frozen=True):
+    """If `is_opened` is false, nothing changed, and `incarnation` is the value to expect in the next request."""
+
+    is_opened: bool
+    incarnation: Count
+    latest_version: Count
+    frame_limit: Count = 0  # earlier runs may have released the source's frames below this index
+    is_leased: bool = False  # another board holds the lease
+    required_profile: str | None = None  # the enrolled profile, if its cap is below that of the request's settings
+    restore_version: Count = 0  # as in a grant
+    reservation: ReserveBudgetResponse | None = None  # if the request's was for the opened incarnation
+
+
+class CloseIncarnationRequest(Struct, frozen=True):
+    """The run will use no further frame, so its lease ends."""
+
+    incarnation: Count
 
 
 class ChargeUpdateRequest(Struct, frozen=True):

@@ -9,7 +9,7 @@ import numpy as np
 from dpsplit.accountant.ledger import Account
 from dpsplit.common.errors import BudgetExhaustedError, UnavailableError
 from dpsplit.device.frames import Reason
-from dpsplit.protocol.budget_messages import CHARGE_UPDATE, OPEN_INCARNATION, RESERVE_BUDGET, Grant
+from dpsplit.protocol.budget_messages import CHARGE_UPDATE, OPEN_INCARNATION, Grant
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.messages import RoundParameters
 from dpsplit.simulation.checker.arithmetic import compute_upload_cost
@@ -65,7 +65,7 @@ def _check_feature_spend(history: DeviceHistory, account: Account) -> None:
     totals, exhausted_at_s = _Totals(), math.inf
     recorded, budget, summary = account.feature_spend, account.feature_budget, history.summary
     for run in history.runs:
-        numbers = {call.request.incarnation for call in run.decode_calls(RESERVE_BUDGET)}
+        numbers = {call.request.incarnation for call in run.list_reservations()}
         sent_numbers = run.transmitted_releases["value"]
         latest = _Totals()
         for number in sorted(numbers.union(np.unique(run.releases["value"]), np.unique(sent_numbers))):
@@ -97,7 +97,7 @@ def _check_incarnation(
     history: DeviceHistory, run: ProcessRun, number: int, *, earlier_granted: int, budget: int
 ) -> _Totals:
     """One process runs at a time, and it makes one reservation at a time, so each reply is a later read."""
-    calls = [call for call in run.decode_calls(RESERVE_BUDGET) if call.request.incarnation == number]
+    calls = [call for call in run.list_reservations() if call.request.incarnation == number]
     granted, requested, grants = 0, 0, []
     for call in calls:
         requested = max(requested, call.request.cumulative_total)

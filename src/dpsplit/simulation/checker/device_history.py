@@ -6,11 +6,17 @@ import hashlib
 import math
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Generic
+from typing import Any, Generic, cast
 
 import numpy as np
 from numpy.typing import NDArray
 
+from dpsplit.protocol.budget_messages import (
+    OPEN_INCARNATION,
+    RESERVE_BUDGET,
+    ReserveBudgetRequest,
+    ReserveBudgetResponse,
+)
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.datagrams import Kind
 from dpsplit.protocol.method import Method, RequestT, ResponseT
@@ -117,6 +123,17 @@ class ProcessRun(Subject):
             return dataclasses.replace(call, request=request, response=response)
 
         return [decode_call(call) for call in self.calls if call.method_name == method.name]
+
+    def list_reservations(self) -> list[Call[ReserveBudgetRequest, ReserveBudgetResponse]]:
+        """Return the calls that reserve budget. One that opens an incarnation precedes all others of that."""
+        first_calls: list[Any] = [
+            dataclasses.replace(
+                call, request=call.request.reservation, response=call.response and call.response.reservation
+            )
+            for call in cast(list[Any], self.decode_calls(OPEN_INCARNATION))
+            if call.request.reservation and (call.response is None or call.response.reservation)
+        ]
+        return first_calls + self.decode_calls(RESERVE_BUDGET)
 
     def _pair_calls(self) -> list[Call[bytes | None, bytes]]:
         """A body is None if it was too large to record."""

@@ -8,7 +8,6 @@ import numpy as np
 
 from dpsplit.device.events import ModelActivated
 from dpsplit.device.frames import Reason
-from dpsplit.protocol.budget_messages import RESERVE_BUDGET
 from dpsplit.protocol.datagrams import DEADLINE_MS, ENVELOPE_STRUCT, REPLY_STRUCT, REQUEST_STRUCT, TAG_BYTES
 from dpsplit.simulation.checker.device_history import (
     DeviceHistory,
@@ -113,7 +112,7 @@ def _add_frames(history: DeviceHistory, run: ProcessRun) -> EligibleFrames:
         summary.add_total(f"reason/{reason}", count_in_bins(times_s[run.has_reason(results, reason)], second_count))
     for cost, count in zip(*np.unique(run.releases["cost"], return_counts=True), strict=True):
         summary.add_total(f"cost/{cost}", int(count))
-    grant_times_s = [call.answered_at_s for call in run.calls if call.method_name == RESERVE_BUDGET.name]
+    grant_times_s = [call.answered_at_s for call in run.list_reservations()]
     lacks_grant = run.has_reason(results, Reason.BUDGET_UNAVAILABLE)
     lacks_grant |= captures["value"] < min(grant_times_s, default=math.inf)
     skipped = np.zeros(is_skip_eligible.sum(), bool)

@@ -11,7 +11,6 @@ from dpsplit.device.state_machine import MAX_SLOT_DELAY_S
 from dpsplit.privacy.controller import NoiseController
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.layout import get_layout
-from dpsplit.protocol import budget_messages
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.datagrams import NO_VIDEO_REASON, Kind, Status
 from dpsplit.simulation.checker.arithmetic import compute_window_excesses
@@ -68,7 +67,7 @@ def _check_payloads(run: ProcessRun) -> None:
 
 def _check_other_datagrams(run: ProcessRun) -> None:
     others = run.requests[run.requests["status"] != Kind.RELEASE]
-    grants = [call.response.grant for call in run.decode_calls(budget_messages.RESERVE_BUDGET) if call.response]
+    grants = [call.response.grant for call in run.list_reservations() if call.response]
     has_declared_body = np.zeros(len(others), bool)
     for kind, bodies in (
         (Kind.HEARTBEAT, [b"", *map(encode_message, grants)]),
