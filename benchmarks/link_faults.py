@@ -5,6 +5,7 @@ For example: python benchmarks/link_faults.py edge_loss fleet.device_count=1000 
 
 import argparse
 import json
+import math
 import subprocess
 import sys
 import tempfile
@@ -14,7 +15,7 @@ from pathlib import Path
 import tomli_w
 
 SCENARIO_DIRECTORY = Path(__file__).parents[1] / "examples" / "scenarios" / "load"
-SHOWN_SECOND_COUNT = 6
+SHOWN_SECOND_COUNT = 8
 
 
 def build_scenario(name, assignments, skipped_s):
@@ -29,39 +30,52 @@ def build_scenario(name, assignments, skipped_s):
     return scenario | {"faults": [fault | {"at_s": max(0, fault["at_s"] - skipped_s)} for fault in faults]}
 
 
+def compute_percents(counts, totals):
+    return [round(100 * count / total, 1) if total else None for count, total in zip(counts, totals, strict=True)]
+
+
+def summarize_fault(report, start_s, end_s):
+    """Return the figures of the seconds from `start_s` to `end_s`."""
+    sums = {name: sum(values[start_s:end_s]) for name, values in report["by_second"].items()}
+    duration_s = end_s - start_s
+    return {
+        "on_time_frames_per_s": round(sums["offloaded"] / duration_s),
+        "late_or_unanswered_percent": round(100 * sums["late_or_unanswered"] / sums["released"], 2),
+        "sessions_per_camera_minute": round(sums["opened_sessions"] / report["device_count"] / duration_s * 60, 3),
+    }
+
+
 def summarize_report(report, scenario):
     seconds = report["by_second"]
-    percents = [
-        round(100 * count / max(1, total), 1)
-        for count, total in zip(seconds["offloaded"], seconds["eligible"], strict=True)
-    ]
-    event_times_s = {
-        fault["at_s"] + offset_s for fault in scenario["faults"] for offset_s in (0, fault.get("duration_s", 0))
-    }
-    edge_faults = [fault for fault in report["faults"] if fault["role"] == "edge" and fault["action"] == "kill"]
+    percents = compute_percents(seconds["offloaded"], seconds["eligible"])
     summary = {
         "violations": len(report["violations"]),
         "skipped_frames": report["frames"]["skipped"],
         "idle_cores": round(report["hosts"][0]["cores"]["idle"], 1),
+        "first_session_p99_s": report["milestones_s"]["first_session"]["p99"],
         "on_time_percent": round(100 * report["frames"]["offloaded"] / report["frames"]["eligible"], 2),
-        "first_percents": percents[:SHOWN_SECOND_COUNT],
-        "percents_from_1_s_before": {
-            time_s: percents[time_s - 1 : time_s + SHOWN_SECOND_COUNT] for time_s in sorted(event_times_s) if time_s
-        },
-        "sessions_per_camera_by_5_s": [
-            round(sum(seconds["opened_sessions"][start : start + 5]) / report["device_count"], 3)
-            for start in range(0, len(percents), 5)
-        ],
-        "late_or_unanswered_percent": round(100 * sum(seconds["late_or_unanswered"]) / sum(seconds["released"]), 2),
+        "opened_sessions": sum(seconds["opened_sessions"]),
         "first_edge_rates": report["edges"]["edge-0"]["served_by_second"][::5],
     }
-    if edge_faults:
-        summary["max_lost_frames"] = max(fault["max_device_not_offloaded_count"] for fault in edge_faults)
-        summary["standby_s"] = max((fault["standby_s"]["last"] or float("inf")) for fault in edge_faults)
-        summary["other_districts_rate"] = round(min(fault["other_districts_rate"] or 0 for fault in edge_faults), 4)
     if report["trace"]:
         summary["trace"] = {key: round(value, 4) for key, value in report["trace"].items()}
-    return summary
+    if not scenario["faults"]:
+        return summary | {"first_percents": percents[:SHOWN_SECOND_COUNT]}
+    start_s = scenario["faults"][0]["at_s"]
+    end_s = start_s + scenario["faults"][0].get("duration_s", scenario["duration_s"] - start_s)
+    other_percents = compute_percents(seconds["unaffected_offloaded"], seconds["unaffected_eligible"])
+    later_percents = [item for item in other_percents[start_s : end_s + SHOWN_SECOND_COUNT] if item is not None]
+    summary |= {
+        "percents_from_1_s_before": percents[max(0, start_s - 1) : start_s + SHOWN_SECOND_COUNT],
+        "percents_after": percents[end_s : end_s + SHOWN_SECOND_COUNT],
+        "min_percent_of_others": min(later_percents, default=None),
+        "max_lost_frames": max(fault["max_device_not_offloaded_count"] for fault in report["faults"]),
+        "recovery_s": report["faults"][0]["recovery_s"],
+    }
+    standby_times_s = [fault["standby_s"]["last"] or math.inf for fault in report["faults"] if "standby_s" in fault]
+    if standby_times_s:
+        summary["standby_s"] = max(standby_times_s)
+    return summary | summarize_fault(report, start_s, end_s)
 
 
 def main():

@@ -64,6 +64,24 @@ def test_one_stall_does_not_lower_the_capacity(estimator):
     assert estimator.frame_duration_s == pytest.approx(1e-4, rel=0.02)
 
 
+@pytest.mark.parametrize(
+    ("excess_count", "stall_s", "expected_duration_s"),
+    [(20, 0, 5e-4), (20, 0.3, 5e-4), (-5, 0, 1e-4)],
+    ids=["overload", "overload_and_stall", "draining"],
+)
+def test_growing_queue_shows_the_capacity_at_once(estimator, excess_count, stall_s, expected_duration_s):
+    """The worker gets a fifth of a core."""
+    now_s = 1
+    for index in range(45):
+        duration_s = 0.01 + stall_s * (index == 1)
+        estimator.record_chunk(20, 20, 0)
+        estimator.record_queue(1000, excess_count, now_s)
+        estimator.record_batch(duration_s, 0.002)
+        now_s += duration_s
+    assert estimator.frame_duration_s == pytest.approx(expected_duration_s, rel=0.1)
+    assert estimator.is_saturated(now_s) == (excess_count > 0)
+
+
 def test_capacity_follows_the_share_of_a_core(estimator):
     for _ in range(2400):
         record_batch(estimator, 0.036, cpu_time_s=0.024)

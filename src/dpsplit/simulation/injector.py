@@ -174,7 +174,7 @@ class Injector:
             async with controller.pause_worker():
                 yield
         elif fault.cpu_fraction is not None:
-            async with controller.limit_cpu(fault.cpu_fraction):
+            async with controller.limit_cpu(fault.cpu_fraction, fault.cpu_period_s):
                 yield
         elif fault.action is Action.FILL_DISK:
             async with controller.hold_state("disk_full"):

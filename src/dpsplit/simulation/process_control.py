@@ -16,7 +16,6 @@ from dpsplit.simulation.full_disk import set_disk_state
 
 _CRASH_RESTART_DELAY_S = 1
 _STOP_TIMEOUT_S = 2
-_CPU_PERIOD_S = 0.2
 _WAKE_UP_SAMPLE_S = 0.1
 
 
@@ -85,14 +84,14 @@ class ProcessController:
         await self.apply_state()
 
     @contextlib.asynccontextmanager
-    async def limit_cpu(self, cpu_fraction: float) -> AsyncIterator[None]:
-        """Let the process and its descendants run for only `cpu_fraction` of every `_CPU_PERIOD_S`."""
+    async def limit_cpu(self, cpu_fraction: float, period_s: float) -> AsyncIterator[None]:
+        """Let the process and its descendants run for only `cpu_fraction` of every `period_s`."""
 
         async def alternate_states() -> None:
             while not has_ended.is_set():
                 async with self.hold_state("paused"):
-                    await asyncio.sleep((1 - cpu_fraction) * _CPU_PERIOD_S)
-                await asyncio.sleep(cpu_fraction * _CPU_PERIOD_S)
+                    await asyncio.sleep((1 - cpu_fraction) * period_s)
+                await asyncio.sleep(cpu_fraction * period_s)
 
         has_ended = asyncio.Event()
         async with asyncio.TaskGroup() as task_group:

@@ -71,6 +71,9 @@ class Timeline:
             "late_or_unanswered": self.get_counts("timeline/late_or_unanswered"),
             "opened_sessions": self.get_counts("timeline/opened"),
         }
+        for name in ("eligible", "offloaded"):
+            rows = [self.get_counts(f"unaffected/{name}/{district}") for district in range(len(self.eligible))]
+            counts[f"unaffected_{name}"] = np.sum(rows, axis=0)
         return {name: values.tolist() for name, values in counts.items()}
 
     def describe_faults(self) -> list[dict[str, Any]]:
