@@ -2,11 +2,11 @@
 
 import collections
 import datetime
-import itertools
 import random
 import shutil
 import time
 import zoneinfo
+from pathlib import Path
 
 import duckdb
 import pytest
@@ -14,15 +14,16 @@ import pytest
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.feed import database, group_queries
 from dpsplit.feed.count_queries import query_counts
+from dpsplit.feed.group_workers import sum_in_workers
 from dpsplit.feed.hourly import files, transfers
 from dpsplit.feed.hourly.files import FileKey, HourlyDirectory
 from dpsplit.feed.hourly.plans import plan_query
 from dpsplit.feed.hourly.writer import write_files
 from dpsplit.monitoring.counts import build_boundaries
 from dpsplit.protocol.control_room_messages import CountsRequest
-from dpsplit.protocol.count_sums import SumAccumulator, build_series
+from dpsplit.protocol.count_sums import SeriesKey, add_group_sums, build_series
 from dpsplit.protocol.partitions import ALL_CAMERAS, Partition
-from dpsplit.protocol.sum_messages import SumsRequest, decode_sums
+from dpsplit.protocol.sum_messages import SumsRequest
 from tests.support.stored_counts import store_minutes
 
 FIRST_DAY = (datetime.date(2026, 10, 24) - datetime.date(1970, 1, 1)).days  # Europe's clocks go back a day later
@@ -96,8 +97,8 @@ def test_files_with_open_and_partial_hours_equal_the_minutes(service, zone_name)
 
 
 @pytest.mark.parametrize("merges_shapes", [False, True])
-def test_group_sums_equal_the_sums_of_their_cameras_minutes(service, monkeypatch, merges_shapes):
-    monkeypatch.setattr(group_queries, "_PAGE_FILE_CAMERA_HOUR_COUNT", 150)
+async def test_group_sums_equal_the_sums_of_their_cameras_minutes(service, monkeypatch, merges_shapes):
+    monkeypatch.setattr(group_queries, "_CAMERA_COST_S", 6)  # so a page has 5 cameras in 2 processes
     boundaries = build_zone_boundaries("Asia/Kolkata", "1d")
     groups = {DEVICE_IDS[0]: None, DEVICE_IDS[1]: 1, DEVICE_IDS[-1]: 1}
     members = collections.defaultdict(list)
@@ -108,23 +109,21 @@ def test_group_sums_equal_the_sums_of_their_cameras_minutes(service, monkeypatch
         if groups.get(device_id, 0) is not None:
             members[str(groups.get(device_id, 0)), key].append(item)
 
-    accumulator = SumAccumulator(len(boundaries) - 1, 10**6)
-    camera_counts, series_counts = collections.Counter(), collections.Counter()
+    parts = []
     device_id = ""
-    for page_count in itertools.count(1):  # noqa: B007
+    while device_id is not None:
         request = SumsRequest(boundaries, groups, 0, merges_shapes=merges_shapes, first_device_id=device_id)
-        response = group_queries.sum_groups(service.connection, request, service.directory)
-        accumulator.add_sums(decode_sums(response, len(boundaries) - 1).sums)
-        rows = list(zip(response.groups, response.keys, strict=True))
-        camera_counts.update(dict(zip(rows, response.camera_counts, strict=True)))
-        series_counts.update(dict(zip(rows, response.series_counts, strict=True)))
-        if (device_id := response.next_device_id) is None:
-            break
+        page = group_queries.plan_page(service.connection, request, service.directory, 2)
+        parts += await sum_in_workers(service.path, ALL_CAMERAS, request, page.parts)
+        device_id = page.next_device_id
+    sums, camera_counts, series_counts = add_group_sums(parts, len(boundaries) - 1, 10**6)
+    rows = list(zip(sums.subjects, sums.keys, strict=True))
 
-    assert page_count > 1
-    assert series_counts == {row: len(items) for row, items in members.items()}
-    assert camera_counts == {row: len({item.device_id for item in items}) for row, items in members.items()}
-    for row, series in zip(accumulator.row_indexes, build_series(accumulator.build_sums()), strict=True):
+    assert len(parts) > 2
+    assert sorted(rows, key=str) == sorted(((group, SeriesKey(*key)) for group, key in members), key=str)
+    assert series_counts.tolist() == [len(members[row]) for row in rows]
+    assert camera_counts.tolist() == [len({item.device_id for item in members[row]}) for row in rows]
+    for row, series in zip(rows, build_series(sums), strict=True):
         for index in range(len(boundaries) - 1):
             items = members[row]
             assert series.observed_s[index] == sum(item.observed_s[index] for item in items)
@@ -234,13 +233,17 @@ def test_damaged_minutes_reach_no_file_and_block_no_other_hour(service):
 
 
 def test_documented_query_reads_the_files(template_path):
-    query = "SELECT sum(total), sum(observed_s) FROM read_parquet(?) WHERE kind = 'line' AND name = 'gate'"
-    with database.open_reader(template_path / database.FILE_NAME) as connection, duckdb.connect() as engine:
-        series = Service(template_path, connection).query_series(
-            [START_MINUTE, 60 * CLOSED_HOURS.stop], uses_files=False, shape_name="gate"
-        )
-        totals = engine.execute(query, [f"{template_path}/hourly/*.parquet"]).fetchone()
-    assert totals == (
-        sum(item.values[0] or 0 for item in series.values()),
-        sum(item.observed_s[0] for item in series.values()),
+    manual = (Path(__file__).parents[2] / "docs" / "counts.md").read_text()
+    query = manual.split("```sql")[1].split("```")[0].replace("'sums/", f"'{template_path}/hourly/")
+    (template_path / "hourly" / "labels.csv").write_text(
+        "device_id,district\n" + "".join(f"{name},north\n" for name in DEVICE_IDS)
     )
+    with database.open_reader(template_path / database.FILE_NAME) as connection, duckdb.connect() as engine:
+        boundaries = [60 * hour for hour in (*CLOSED_HOURS, CLOSED_HOURS.stop)]
+        series = Service(template_path, connection).query_series(boundaries, uses_files=False).values()
+        rows = engine.execute(
+            f"SELECT epoch(hour) / 60, crossings FROM ({query}) WHERE class_name = 'cyclist'"
+        ).fetchall()
+    lines = [item for item in series if (item.kind, item.class_name) == ("line", "cyclist")]
+    totals = {minute: sum(item.values[index] or 0 for item in lines) for index, minute in enumerate(boundaries[:-1])}
+    assert {minute: count for minute, count in rows if count} == totals

@@ -66,7 +66,9 @@ async def test_pandas_reads_counts_and_cameras_until_the_token_is_revoked(tmp_pa
                 "north": crossings["b1"],
             }
             assert frame["start"][0].endswith("T05:30:00+05:30")
-            assert set(frame) == {*schemas["counts"]["required"], "district", "camera_count"}
+            assert set(schemas["counts"]["required"]) < set(frame) - {"district"} < set(schemas["counts"]["properties"])
+            frame = await read_frame(read_table, f"counts{suffix}", kind="visit", total="true", **RANGE)
+            assert set(frame["zone"]) == {"*"} and "mean_dwell_s" in set(frame) < set(schemas["counts"]["properties"])
             frame = await read_frame(read_table, f"counts{suffix}", device=["a1", "plain"], **RANGE)
             assert frame.groupby("device_id")["count"].sum().to_dict() == {
                 name: crossings[name] for name in ("a1", "plain")

@@ -2,6 +2,7 @@
 
 import csv
 import shutil
+import zipfile
 
 import pytest
 
@@ -115,3 +116,12 @@ async def test_sums_without_minutes_survive_damage_a_lost_disk_and_the_loss_of_e
 
         await restart_services(shutil.rmtree, ["second"])
         await wait_for_files(room, "second")
+        await room.run_command("backup", "first.backup")
+        await room.run_command("backup", "second.backup", "--base", "first.backup")
+        assert not any(name.endswith(".parquet") for name in zipfile.ZipFile(tmp_path / "second.backup").namelist())
+        exports = [(await room.run_command("feed", "export-sums", "sums", "--json"))["written"] for _ in range(2)]
+        assert list(map(len, exports)) == [files.SHARD_COUNT + 1, 1]
+
+        await restart_services(shutil.rmtree)
+        await room.run_command("feed", "restore", "second.backup")
+        await poll_until(check_counts)

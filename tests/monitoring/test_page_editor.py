@@ -90,8 +90,11 @@ async def test_a_save_after_an_unconfirmed_one_conflicts_only_with_another_opera
     await page.evaluate("Object.defineProperty(document, 'hidden', { value: true }).hidden")  # stops the polling
     route = await intercept_save(page)
     assert (await route.fetch()).ok
-    await route.fulfill(status=503, body="The feed service does not answer.")
+    await page.route("**/api/get_layouts", lambda read_route: read_route.abort())  # a read would confirm the save
+    async with page.expect_event("requestfailed", lambda request: request.url.endswith("get_layouts")):
+        await route.fulfill(status=503, body="The feed service does not answer.")
     await expect(get_part(page, "error")).to_be_visible()
+    await page.unroute("**/api/get_layouts")
     if has_other_operator:
         await apply_layouts(room.operator, {"camera": CameraLayout()})
     await save_new_line(page)

@@ -14,17 +14,20 @@ import msgspec
 
 from dpsplit.accountant.records import ACCOUNT_PREFIX
 from dpsplit.administration.counts import merge_count_pages, read_count_pages
+from dpsplit.administration.hourly_files import merge_hourly_files, read_hourly_files
 from dpsplit.clients.feed_client import group_services, map_partitions
 from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, NotFoundError, UnavailableError
 from dpsplit.common.files import open_file_atomically
 from dpsplit.coordinator.registry import VERSION_PREFIX, VersionRecord
 from dpsplit.feed.camera_setups import CAMERA_PREFIX
+from dpsplit.feed.hourly.files import check_content
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.control_room_messages import TOKEN_PREFIX
 from dpsplit.protocol.count_messages import Coverage, HourPage
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import ServingVersion
 from dpsplit.protocol.partitions import Partition
+from dpsplit.protocol.sum_messages import MAX_HOURLY_FILE_BYTES, HourlyContent
 from dpsplit.store.blobs import get_blob
 from dpsplit.store.interface import (
     COMPLETE_KEY,
@@ -49,6 +52,7 @@ FORMAT_VERSION = 3  # version 1 has no counts, and version 2 neither partitions 
 _HEADER_NAME = "header.json"
 _STORE_DIRECTORY = "pages"
 _COUNTS_DIRECTORY = "counts"
+_HOURLY_DIRECTORY = "hourly"
 _MAX_MEMBER_BYTES = 2**23
 _MAX_HEADER_BYTES = 2**27
 _OPEN_HOUR_COUNT = 2  # the last hours of a base can change while their coverage stays
@@ -77,11 +81,12 @@ class BackupHeader(_Versioned, frozen=True):
     counts_sha256: str = hashlib.sha256().hexdigest()
     counts_problem: str | None = None  # why the counts are incomplete
     saved_hours: dict[str, dict[int, _SavedHour]] = {}  # by partition and hour
-    earlier_files: dict[str, str] = {}  # the `counts_sha256` of each other file that `saved_hours` names
+    earlier_files: dict[str, str] = {}  # the `counts_sha256` of each other file that this header names
+    hourly_files: dict[str, str] = {}  # by file of hourly sums: the backup that has it; "" for the header's own
 
     @property
     def has_counts(self) -> bool:
-        return bool(self.count_page_count or self.earlier_files)
+        return bool(self.count_page_count or self.earlier_files or self.hourly_files)
 
 
 async def write_backup(
@@ -140,7 +145,11 @@ def _read_base(runtime: Runtime, base_path: Path, path: Path) -> BackupHeader:
         }
         for partition, hours in header.saved_hours.items()
     }
-    return msgspec.structs.replace(header, saved_hours=saved_hours, earlier_files=files)
+    for item in _read_hourly_files(base_path, [name for name, source in header.hourly_files.items() if not source]):
+        check_content(item.name, item.content)
+    hourly_files = {name: source or base_path.name for name, source in header.hourly_files.items()}
+    hourly_files = {name: source for name, source in hourly_files.items() if source in files}
+    return msgspec.structs.replace(header, saved_hours=saved_hours, earlier_files=files, hourly_files=hourly_files)
 
 
 def _read_earlier_header(path: Path, name: str, counts_sha256: str) -> BackupHeader:
@@ -179,17 +188,46 @@ async def _write_counts(
             problems.append(str(error))
             saved_hours[str(partition)] = base_hours | hours
 
+    hourly_files: dict[str, str] = {}
     if runtime.fleet.get_endpoints(Role.FEED):
         await map_partitions(group_services(runtime), write_partition)
+        try:
+            await _write_hourly_files(runtime, archive, base.hourly_files if base else {}, hourly_files)
+        except DpsplitError as error:
+            problems = problems or [str(error)]
+            hourly_files = (base.hourly_files if base else {}) | hourly_files
     file_names = {item.file_name for hours in saved_hours.values() for item in hours.values()}
+    file_names.update(hourly_files.values())
     return msgspec.structs.replace(
         header,
         count_page_count=page_count,
         counts_sha256=digest.hexdigest(),
         counts_problem="; ".join(problems) or None,
         saved_hours=saved_hours,
+        hourly_files=hourly_files,
         earlier_files={name: item for name, item in base.earlier_files.items() if name in file_names} if base else {},
     )
+
+
+async def _write_hourly_files(
+    runtime: Runtime, archive: zipfile.ZipFile, base_files: dict[str, str], saved_files: dict[str, str]
+) -> None:
+    """Add each file that `base_files` lacks to `archive`, and record in `saved_files` which backup has each."""
+
+    def is_needed(name: str) -> bool:
+        if name in base_files:
+            saved_files[name] = base_files[name]
+        return name not in saved_files
+
+    async for item in read_hourly_files(runtime, is_needed):
+        archive.writestr(f"{_HOURLY_DIRECTORY}/{item.name}", item.content)
+        saved_files[item.name] = ""
+
+
+def _read_hourly_files(path: Path, names: Iterable[str]) -> Iterator[HourlyContent]:
+    with _open_archive(path) as archive:
+        for name in names:
+            yield HourlyContent(name, _read_member(archive, f"{_HOURLY_DIRECTORY}/{name}", MAX_HOURLY_FILE_BYTES))
 
 
 def _compute_coverage_digest(coverage: list[Coverage]) -> str:
@@ -274,6 +312,13 @@ async def restore_counts(runtime: Runtime, path: Path) -> str:
             for content in _read_contents(file_path, _COUNTS_DIRECTORY, range(page_count)):
                 yield decode_message(content, HourPage)
 
+    for file_path in page_counts:  # first, so that no service derives these hours again
+        source = "" if file_path == path else file_path.name
+        hourly_names = [name for name, item in header.hourly_files.items() if item == source]
+        try:
+            await merge_hourly_files(runtime, _read_hourly_files(file_path, hourly_names))
+        except InvalidInputError as error:
+            problems.append(str(error))
     names = await merge_count_pages(runtime, read_hour_pages)
     if problems:
         raise DpsplitError(f"the other counts of {path} are merged, but not those of: {'; '.join(problems)}")

@@ -6,10 +6,17 @@ from typing import Annotated
 import typer
 
 from dpsplit.cli.adapter import CommandGroup
-from dpsplit.cli.operator import ConfigurationGroup, ConfigurationOption, OperatorRuntime, ServerNameOption, run_calls
+from dpsplit.cli.operator import (
+    ConfigurationGroup,
+    ConfigurationOption,
+    MonitorRuntime,
+    OperatorRuntime,
+    ServerNameOption,
+    run_calls,
+)
 from dpsplit.cli.output import Result
 
-app = CommandGroup("Add a feed service, or back up and restore only its counts.")
+app = CommandGroup("Add a feed service, back up and restore only its counts, or export its hourly sums.")
 FileArgument = Annotated[Path, typer.Argument(metavar="FILE")]
 
 
@@ -57,6 +64,22 @@ def restore_database(path: FileArgument, runtime: OperatorRuntime, name: ServerN
     database_path = _get_database_path(runtime.configuration, name)
     restore_backup(database_path, path)
     return _describe_paths(database_path)
+
+
+@app.command("export-sums")
+def export_sums(directory: Annotated[Path, typer.Argument(file_okay=False)], runtime: MonitorRuntime) -> Result:
+    """Copy the Parquet files of hourly sums, and labels.csv, to a directory. A repetition fetches only the changes."""
+    from dpsplit.administration.hourly_files import export_hourly_files
+    from dpsplit.clients.label_client import LabelReader
+    from dpsplit.common.files import write_file_atomically
+    from dpsplit.pki.device_table import format_label_table
+
+    paths = run_calls(runtime, export_hourly_files(runtime, directory))
+    table = run_calls(runtime, LabelReader(runtime).fetch_table())
+    content = format_label_table(table.keys, dict(sorted(table.labels_by_device.items())))
+    write_file_atomically(labels_path := directory / "labels.csv", content)
+    text = f"wrote {labels_path} and {len(paths):,} Parquet files"
+    return Result({"written": list(map(str, [*paths, labels_path]))}, text)
 
 
 def _get_database_path(configuration: ConfigurationGroup, name: str | None) -> Path:

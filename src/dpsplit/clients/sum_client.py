@@ -2,11 +2,10 @@
 
 import asyncio
 
-import numpy as np
 from msgspec import structs
 
 from dpsplit.clients.feed_client import call_any_service, call_other_services, group_services, map_partitions
-from dpsplit.protocol.count_sums import GroupSums, SumAccumulator
+from dpsplit.protocol.count_sums import GroupSums, add_group_sums
 from dpsplit.protocol.partitions import Partition
 from dpsplit.protocol.sum_messages import MAX_SUM_VALUE_COUNT, SUM_COUNTS, SumsRequest, decode_sums
 from dpsplit.transport.runtime import Runtime
@@ -17,9 +16,7 @@ _PAGE_TIMEOUT_S = 120
 async def fetch_group_sums(runtime: Runtime, request: SumsRequest) -> GroupSums:
     """Return the rows by group and then by name. Raise UnavailableError unless every partition answers."""
     interval_count = len(request.boundaries) - 1
-    accumulator = SumAccumulator(interval_count, MAX_SUM_VALUE_COUNT)
-    member_counts = []
-    lock = asyncio.Lock()
+    parts: list[GroupSums] = []
 
     async def add_partition(partition: Partition) -> None:
         groups = {device_id: group for device_id, group in request.groups.items() if partition.has_device(device_id)}
@@ -29,17 +26,10 @@ async def fetch_group_sums(runtime: Runtime, request: SumsRequest) -> GroupSums:
         while first_device_id is not None:
             page_request = structs.replace(request, groups=groups, first_device_id=first_device_id)
             page, first_device_id = await _fetch_page(runtime, partition, page_request)
-            async with lock:
-                rows = await asyncio.to_thread(accumulator.add_sums, page.sums)
-            member_counts.append((rows, np.stack([page.camera_counts, page.series_counts], 1)))
+            parts.append(page)
 
     await map_partitions(group_services(runtime), add_partition)
-    counts = np.zeros((len(accumulator.row_indexes), 2), np.int64)
-    for rows, page_counts in member_counts:
-        counts[rows] += page_counts
-    sort_keys = [(int(group), *(field or "" for field in key)) for group, key in accumulator.row_indexes]
-    order = sorted(range(len(sort_keys)), key=sort_keys.__getitem__)
-    return GroupSums(accumulator.build_sums(order), counts[order, 0], counts[order, 1])
+    return await asyncio.to_thread(add_group_sums, parts, interval_count, MAX_SUM_VALUE_COUNT)
 
 
 async def _fetch_page(runtime: Runtime, partition: Partition, request: SumsRequest) -> tuple[GroupSums, str | None]:

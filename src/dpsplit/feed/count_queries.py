@@ -18,7 +18,7 @@ from dpsplit.feed.count_records import Records, join_records
 from dpsplit.feed.count_tables import RecordReader
 from dpsplit.feed.hourly.files import HourlyDirectory, get_shard
 from dpsplit.feed.hourly.plans import QueryPlan, plan_query
-from dpsplit.feed.hourly.scans import HourlyScan
+from dpsplit.feed.hourly.scans import sum_periods
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.camera_layout import DIRECTIONS, MAX_ZONE_COUNT
 from dpsplit.protocol.codec import decode_message
@@ -26,6 +26,7 @@ from dpsplit.protocol.control_room_messages import CountsRequest, CountsResponse
 from dpsplit.protocol.count_messages import FLAGS, KIND_MASK, SECONDS_KIND, SERIES_COUNT, ZONE_KIND, ShapeNames
 from dpsplit.protocol.count_sums import (
     ALL_SERIES,
+    OBJECT_TICKS_PER_S,
     Measures,
     SeriesFilter,
     SeriesKey,
@@ -38,10 +39,10 @@ from dpsplit.protocol.count_sums import (
 MAX_CAMERA_VALUE_COUNT = 5_000_000
 _PAGE_VALUE_COUNT = 400_000
 _PAGE_CAMERA_HOUR_COUNT = 2000
+_BATCH_CAMERA_HOUR_COUNT = 400  # whose records stay in the processor's cache
 _TYPICAL_SERIES_COUNT = 16
 # A record belongs to one row, so visits take their time from a copy of the occupancy, under this unused offset.
 _VISIT_TIME_OFFSET = count_messages.get_zone_series(MAX_ZONE_COUNT, 0) - count_messages.get_zone_series(0, 0)
-_STEPS_PER_S = 2**14  # multiples of a power of two add exactly, so a mean does not depend on the order of its sums
 
 # The encoded names of a layout's shapes, and the class names, under which some records were counted.
 _Source = tuple[bytes, tuple[str, ...]]
@@ -100,9 +101,11 @@ def _add_hourly_sums(
     accumulator.add_sums(sums)
     for plan in plans:
         subjects = {device_id: device_id for device_id in device_ids if get_shard(device_id) in plan.shards}
-        if subjects:
-            scan = HourlyScan(plan, subjects, series_filter=SeriesFilter(request.shape_name, request.kinds))
-            accumulator.add_sums(scan.sum_periods(interval_count, max_value_count))
+        series_filter = SeriesFilter(request.shape_name, request.kinds)
+        result = sum_periods(
+            plan, subjects, series_filter, interval_count=interval_count, max_value_count=max_value_count
+        )
+        accumulator.add_sums(result.sums)
     subjects_by_row = [subject for subject, _ in accumulator.row_indexes]
     return accumulator.build_sums(sorted(range(len(subjects_by_row)), key=subjects_by_row.__getitem__))
 
@@ -166,7 +169,7 @@ class MinuteReader:
         Without `has_current_layouts`, a series appears only if it has records.
         """
         class_sets = read_class_sets(self._connection)
-        batch_size = 1 + _PAGE_CAMERA_HOUR_COUNT // self.count_hours()
+        batch_size = 1 + _BATCH_CAMERA_HOUR_COUNT // self.count_hours()
         for start in range(0, len(device_ids), batch_size):
             layouts = _read_layouts(self._connection, list(device_ids[start : start + batch_size]))
             records = self.read_records(layouts)
@@ -175,8 +178,12 @@ class MinuteReader:
             interval_indexes = np.flatnonzero(has_records)
             page = _Page(records, class_sets, np.append(boundaries[interval_indexes], boundaries[-1]))
             for device_id, items in layouts.items():
-                items = items if has_current_layouts else [(layout_id, names, 0) for layout_id, names, _ in items]
-                page.add_camera(device_id, items, series_filter)
+                if has_current_layouts:
+                    page.add_camera(device_id, items, series_filter)
+                elif stored_items := [
+                    (layout_id, names, 0) for layout_id, names, _ in items if page.has_layout(layout_id)
+                ]:
+                    page.add_camera(device_id, stored_items, series_filter)
             yield page.build_sums(), interval_indexes
 
 
@@ -196,11 +203,9 @@ def _read_layouts(connection: sqlite3.Connection, device_ids: list[str]) -> dict
 @functools.lru_cache(maxsize=1024)
 def _build_plan(sources: tuple[_Source, ...], series_filter: SeriesFilter) -> _Plan:
     members: dict[SeriesKey, dict[int, list[int]]] = {}  # the series of each row, by the index of its source
-    shape_name = series_filter.shape_name
     for source_index, (content, class_names) in enumerate(sources):
         for key, series in _list_series(decode_message(content, ShapeNames), class_names):
-            is_named = shape_name is None or normalize_name(shape_name) == normalize_name(key.name)
-            if is_named and key.kind in series_filter.kinds:
+            if series_filter.accepts(key):
                 members.setdefault(key, {}).setdefault(source_index, []).append(series)
     groups = list(dict.fromkeys(map(tuple, members.values())))
     source_rows = [
@@ -266,6 +271,9 @@ class _Page:
         self._series_rows: list[int] = []
         self._rows: list[tuple[str, SeriesKey, int]] = []  # with the group
         self._group_count = 0
+
+    def has_layout(self, layout_id: int) -> bool:
+        return layout_id in self._layout_sources
 
     def count_values(self) -> int:
         return len(self._rows) * (len(self._boundaries) - 1)
@@ -337,7 +345,7 @@ class _Page:
         np.add.at(
             object_seconds,
             indexes[selected],
-            np.round(records["total"][selected] * durations_s * _STEPS_PER_S) / _STEPS_PER_S,
+            np.round(records["total"][selected] * durations_s * OBJECT_TICKS_PER_S) / OBJECT_TICKS_PER_S,
         )
         return sums.reshape(2, -1, interval_count)[:, :-1], object_seconds.reshape(-1, interval_count)
 

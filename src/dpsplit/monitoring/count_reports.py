@@ -36,6 +36,8 @@ MAX_GROUP_KEY_COUNT = 8
 MAX_REPORT_ROW_COUNT = 500_000  # of a document in memory
 # What a document may cost each partition, as cameras times the hours that are summed from minutes.
 MAX_MINUTE_CAMERA_HOUR_COUNT = 400_000
+# A label has the same column in every kind of row.
+_RESERVED_COLUMNS = (*CountRow.__struct_fields__[1:], *EventRow.__struct_fields__[1:], "camera_count")
 _CALL_VALUE_COUNT = 500_000  # of the groups that one call sums, if they have `_TYPICAL_SERIES_COUNT` rows each
 _TYPICAL_SERIES_COUNT = 16
 
@@ -91,7 +93,7 @@ class CountReport:
         self.columns: Sequence[str] = (EventRow if query.kind else CountRow).__struct_fields__
         if self._is_summed:
             sum_columns = (*self.columns[1:], "camera_count")
-            self.columns = (*name_label_columns(self._group_keys, sum_columns), *sum_columns)
+            self.columns = (*name_label_columns(self._group_keys, _RESERVED_COLUMNS), *sum_columns)
 
     def format_csv_header(self) -> bytes:
         """The byte order mark makes spreadsheets read the file as UTF-8."""

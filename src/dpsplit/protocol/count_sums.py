@@ -7,9 +7,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.common.errors import InvalidInputError
+from dpsplit.common.names import normalize_name
 from dpsplit.protocol.control_room_messages import CountSeries, SeriesKind
 from dpsplit.protocol.count_messages import FLAGS
 
+# Occupancy is summed in these steps. Multiples of a power of two add exactly, so no sum depends on its order.
+OBJECT_TICKS_PER_S = 1024
 MERGED_NAME = "*"  # of a total over all lines or zones
 _FLAG_TEXTS = np.array(
     [" ".join(flag for index, flag in enumerate(FLAGS) if bits >> index & 1) for bits in range(1 << len(FLAGS))], object
@@ -19,6 +22,10 @@ _FLAG_TEXTS = np.array(
 class SeriesFilter(NamedTuple):
     shape_name: str | None = None
     kinds: tuple[SeriesKind, ...] = get_args(SeriesKind)
+
+    def accepts(self, key: "SeriesKey") -> bool:
+        is_named = self.shape_name is None or normalize_name(self.shape_name) == normalize_name(key.name)
+        return is_named and key.kind in self.kinds
 
 
 ALL_SERIES = SeriesFilter()
@@ -113,6 +120,18 @@ class SumAccumulator:
         order = range(len(rows)) if order is None else order
         arrays: list[Any] = [array[np.array(order, np.intp)] for array in self._measures]
         return SeriesSums([rows[index][0] for index in order], [rows[index][1] for index in order], Measures(*arrays))
+
+
+def add_group_sums(parts: Sequence[GroupSums], interval_count: int, max_value_count: int) -> GroupSums:
+    """Add the sums of disjoint cameras. The rows are in the order of their groups' numbers, and then of their keys."""
+    accumulator = SumAccumulator(interval_count, max_value_count)
+    part_rows = [accumulator.add_sums(part.sums) for part in parts]
+    counts = np.zeros((2, len(accumulator.row_indexes)), np.int64)
+    for rows, part in zip(part_rows, parts, strict=True):
+        counts[:, rows] += [part.camera_counts, part.series_counts]
+    sort_keys = [(int(group), *(field or "" for field in key)) for group, key in accumulator.row_indexes]
+    order = sorted(range(len(sort_keys)), key=sort_keys.__getitem__)
+    return GroupSums(accumulator.build_sums(order), counts[0, order], counts[1, order])
 
 
 def check_value_count(value_count: float, max_value_count: int) -> None:

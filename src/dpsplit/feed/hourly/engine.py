@@ -4,22 +4,25 @@ import functools
 import glob
 import json
 import os
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
+from typing import TypeVar
 
 import duckdb
 
-from dpsplit.protocol.count_sums import SeriesKey
+from dpsplit.common.errors import UnavailableError
 
-KEY_COLUMNS = ", ".join(SeriesKey._fields)
+ResultT = TypeVar("ResultT")
+
 _MEMORY_LIMIT = "2GB"
+_MAX_READ_ATTEMPT_COUNT = 4
 
 
 @functools.cache
-def _open_database(thread_count: int) -> duckdb.DuckDBPyConnection:
+def _open_database() -> duckdb.DuckDBPyConnection:
     """It downloads no extension, writes no temporary file, and caches no bytes beyond their verification."""
     settings: dict[str, str | bool | int | float | list[str]] = {
-        "threads": thread_count,
+        "threads": len(os.sched_getaffinity(0)),
         "memory_limit": _MEMORY_LIMIT,
         "temp_directory": "",
         "autoinstall_known_extensions": False,
@@ -30,9 +33,24 @@ def _open_database(thread_count: int) -> duckdb.DuckDBPyConnection:
     return duckdb.connect(config=settings)
 
 
-def open_cursor(thread_count: int | None = None) -> duckdb.DuckDBPyConnection:
-    """Return a connection with temporary tables of its own. By default, its queries use every available core."""
-    cursor = _open_database(thread_count or len(os.sched_getaffinity(0))).cursor()
+def limit_threads(thread_count: int) -> None:
+    """By default, this process's queries use every available core."""
+    _open_database().execute(f"SET threads = {thread_count}")
+
+
+def repeat_read(read: Callable[[], ResultT]) -> ResultT:
+    """Return `read()`, which is repeated if the writer replaces one of its files meanwhile."""
+    for _ in range(_MAX_READ_ATTEMPT_COUNT):
+        try:
+            return read()
+        except (OSError, duckdb.IOException) as error:
+            cause = str(error)
+    raise UnavailableError(f"the hourly sums cannot be read: {cause}")
+
+
+def open_cursor() -> duckdb.DuckDBPyConnection:
+    """Return a connection with temporary tables of its own."""
+    cursor = _open_database().cursor()
     cursor.execute("SET enable_progress_bar = false")
     return cursor
 
@@ -48,20 +66,12 @@ def format_scan(paths: Iterable[Path]) -> str:
     return f"read_parquet([{names}], hive_partitioning = false)"
 
 
-def create_table(
-    cursor: duckdb.DuckDBPyConnection, name: str, columns: dict[str, tuple[str, Sequence[object]]]
-) -> None:
-    """Create a temporary table of `columns`, each a type and values. One JSON text converts far faster than a list."""
-    expressions = [
-        f"unnest(from_json({quote_text(json.dumps(values))}, '[\"{type_name}\"]')) AS {column}"
-        for column, (type_name, values) in columns.items()
-    ]
-    cursor.execute(f"CREATE OR REPLACE TEMP TABLE {name} AS SELECT {', '.join(expressions)}")
+def format_list(values: Sequence[object], type_name: str) -> str:
+    """Return an SQL list. One JSON text converts far faster than a Python list."""
+    return f"from_json({quote_text(json.dumps(values))}, '[\"{type_name}\"]')"
 
 
-def create_key_table(cursor: duckdb.DuckDBPyConnection, keys: Sequence[SeriesKey]) -> None:
-    """Create the table `keys`, with a `key_index` and the fields of a SeriesKey."""
-    columns: dict[str, tuple[str, Sequence[object]]] = {
-        name: ("VARCHAR", [key[index] for key in keys]) for index, name in enumerate(SeriesKey._fields)
-    }
-    create_table(cursor, "keys", columns | {"key_index": ("INTEGER", list(range(len(keys))))})
+def create_table(cursor: duckdb.DuckDBPyConnection, name: str, /, **columns: tuple[str, Sequence[object]]) -> None:
+    """Create a temporary table of `columns`, each a type and values."""
+    lists = (f"unnest({format_list(values, type_name)}) AS {column}" for column, (type_name, values) in columns.items())
+    cursor.execute(f"CREATE OR REPLACE TEMP TABLE {name} AS SELECT {', '.join(lists)}")

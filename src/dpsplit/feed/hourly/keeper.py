@@ -7,11 +7,9 @@ import itertools
 import logging
 import math
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
-from typing import NoReturn, TypeVar, cast
-
-import duckdb
+from typing import NoReturn, cast
 
 from dpsplit.common.child_process import compute_in_child
 from dpsplit.common.errors import DpsplitError, UnavailableError
@@ -19,6 +17,7 @@ from dpsplit.common.tasks import run_concurrently, wait_with_timeout
 from dpsplit.configuration.endpoints import Endpoint, FeedServiceEndpoint, get_partition
 from dpsplit.feed import database
 from dpsplit.feed.hourly import files
+from dpsplit.feed.hourly.engine import repeat_read
 from dpsplit.feed.hourly.files import FileKey, HourlyDirectory, HourlyFile
 from dpsplit.feed.hourly.transfers import list_contents, read_content, receive_content
 from dpsplit.feed.hourly.writer import write_files
@@ -29,15 +28,12 @@ from dpsplit.protocol.partitions import Partition
 from dpsplit.protocol.sum_messages import LIST_HOURLY_FILES, READ_HOURLY_FILE, HourlyContent, HourlyListing
 from dpsplit.transport.runtime import Runtime
 
-ResultT = TypeVar("ResultT")
-
 _PASS_INTERVAL_S = 5  # each pass also verifies one file
 _CLOSING_DELAY_S = 300  # after which an hour is derived
 _WRITER_FILE_COUNT = 64  # per child process
 _WRITER_TIMEOUT_S = 4 * 3600
 _PEER_INTERVAL_S = 600
 _TRANSFER_TIMEOUT_S = 300
-_MAX_READ_ATTEMPT_COUNT = 4
 _MAX_FAILED_PASS_COUNT = 3  # after which the service is unhealthy
 
 _logger = logging.getLogger(__name__)
@@ -80,20 +76,11 @@ class HourlyKeeper:
         has_asked_peers = all(peer.name in self._copied_at_s for peer in self._list_peers())
         return start_minute < 60 * self._get_min_stored_hour() and not has_asked_peers
 
-    def repeat_read(self, read: Callable[[], ResultT]) -> ResultT:
-        """Return `read()`, which is repeated if the writer replaces one of its files meanwhile."""
-        for _ in range(_MAX_READ_ATTEMPT_COUNT):
-            try:
-                return read()
-            except (OSError, duckdb.IOException) as error:
-                cause = str(error)
-        raise UnavailableError(f"the hourly sums cannot be read: {cause}")
-
     async def list_files(self, caller: Identity, request: Empty) -> list[HourlyListing]:
-        return await asyncio.to_thread(self.repeat_read, lambda: list_contents(self.directory))
+        return await asyncio.to_thread(repeat_read, lambda: list_contents(self.directory))
 
     async def read_file(self, caller: Identity, name: str) -> HourlyContent:
-        return await asyncio.to_thread(self.repeat_read, lambda: read_content(self.directory, name))
+        return await asyncio.to_thread(repeat_read, lambda: read_content(self.directory, name))
 
     async def merge_file(self, caller: Identity, item: HourlyContent) -> Empty:
         try:

@@ -16,7 +16,7 @@ class QueryPlan(NamedTuple):
 
     shards: list[int]
     periods: dict[int, int]  # by first minute: the index of the interval that contains the period
-    files: dict[Path, bool]  # the verified files of the periods, and whether the query takes all rows of each
+    files: dict[int, list[Path]]  # by day: the verified files of the periods
     minute_ranges: list[tuple[int, int]]
 
 
@@ -35,23 +35,20 @@ def plan_query(
         return [plan_minutes(boundaries[0], boundaries[-1])]
     hours = range(boundaries[0] // 60, (boundaries[-1] + 59) // 60)
     shard_periods: dict[int, dict[int, tuple[int, int]]] = {shard: {} for shard in shards}
-    shard_files: dict[int, dict[Path, bool]] = {shard: {} for shard in shard_periods}
+    shard_files: dict[int, dict[int, Path]] = {shard: {} for shard in shard_periods}
     found_files = directory.find_files(range(hours.start // 24, (hours.stop + 23) // 24), shard_periods)
     stored_versions = files.read_stored_versions(connection, hours) if found_files else {}
     for key, file in found_files.items():
         periods = {}
-        is_whole = True
         for hour, version in file.metadata.get_versions(directory.partition).items():
             is_current = version.includes(stored_versions.get(hour))
             for start, end in itertools.pairwise(version.list_boundaries(hour)):
                 index = bisect.bisect_right(boundaries, start)
                 if is_current and 0 < index < len(boundaries) and end <= boundaries[index]:
                     periods[start] = end, index - 1
-                else:
-                    is_whole = False
         if periods and directory.verify_file(file):
             shard_periods[key.shard] |= periods
-            shard_files[key.shard][file.path] = is_whole
+            shard_files[key.shard][key.day] = file.path
     plans: dict[tuple[tuple[int, tuple[int, int]], ...], QueryPlan] = {}
     for shard, periods in shard_periods.items():
         items = tuple(sorted(periods.items()))
@@ -61,5 +58,6 @@ def plan_query(
             minute_ranges = [(start, end) for start, end in zip(starts, ends, strict=True) if start < end]
             plans[items] = QueryPlan([], {start: index for start, (_, index) in items}, {}, minute_ranges)
         plans[items].shards.append(shard)
-        plans[items].files.update(shard_files[shard])
+        for day, path in shard_files[shard].items():
+            plans[items].files.setdefault(day, []).append(path)
     return list(plans.values())

@@ -13,6 +13,7 @@ from pathlib import Path
 import duckdb
 import numpy as np
 from msgspec import structs
+from numpy.typing import NDArray
 
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.files import create_private_directory, synchronize_directory
@@ -21,17 +22,14 @@ from dpsplit.feed.count_queries import MinuteReader, list_cameras
 from dpsplit.feed.hourly import engine, files
 from dpsplit.feed.hourly.files import FileKey, FileMetadata, HourlyDirectory, HourlyFile, HourVersion
 from dpsplit.feed.hourly.plans import plan_minutes
-from dpsplit.protocol.count_sums import Measures, SeriesKey, SeriesSums, get_measure_dtype
+from dpsplit.feed.hourly.rows import HOUR_COLUMNS, MAX_VALUE, RowName, build_rows, exceeds_value_range
+from dpsplit.protocol.count_sums import SeriesSums
 from dpsplit.protocol.partitions import Partition
 
-_TEMPORARY_NAME = "unfinished.tmp"
-# A query of one camera decodes one row group of each day.
-_PARQUET_OPTIONS = "FORMAT parquet, COMPRESSION zstd, PARQUET_VERSION v2, ROW_GROUP_SIZE 61440"
-_MEASURE_COLUMNS = ", ".join(
-    f"{name} {'DOUBLE' if get_measure_dtype(name) is np.float64 else 'INTEGER'}" for name in Measures._fields
-)
-_KEY_COLUMNS = ", ".join(f"{name} VARCHAR" for name in SeriesKey._fields)
-_COLUMNS = f"device_id VARCHAR, start TIMESTAMPTZ, duration_s INTEGER, {_KEY_COLUMNS}, {_MEASURE_COLUMNS}"
+# A query of one camera decodes one row group of each section and day.
+_PARQUET_OPTIONS = "FORMAT parquet, COMPRESSION zstd, PARQUET_VERSION v2, ROW_GROUP_SIZE 8192"
+_NAME_TYPES = dict.fromkeys(RowName._fields, "VARCHAR") | {"series_id": "BIGINT", "section": "TINYINT"}
+_NAME_COLUMNS = ", ".join(RowName._fields)
 
 
 def write_files(data_directory: Path, partition: Partition, keys: Sequence[FileKey], hours: range) -> None:
@@ -39,6 +37,7 @@ def write_files(data_directory: Path, partition: Partition, keys: Sequence[FileK
     directory = HourlyDirectory(data_directory / files.DIRECTORY_NAME, partition)
     incoming_directory = HourlyDirectory(directory.path / files.INCOMING_DIRECTORY_NAME, partition)
     create_private_directory(directory.path)
+    engine.limit_threads(1)
     with database.open_reader(data_directory / database.FILE_NAME) as connection:
         device_ids = sorted(list_cameras(connection), key=files.get_shard)
     shard_ids = {shard: list(items) for shard, items in itertools.groupby(device_ids, files.get_shard)}
@@ -48,7 +47,7 @@ def write_files(data_directory: Path, partition: Partition, keys: Sequence[FileK
         own_files = list(filter(directory.verify_file, directory.list_files(*selection)))
         incoming_files = list(filter(incoming_directory.verify_file, incoming_directory.list_files(*selection)))
         try:
-            with engine.open_cursor(thread_count=1) as cursor:
+            with engine.open_cursor() as cursor:
                 builder = FileBuilder(cursor, directory, key)
                 builder.add_files([*reversed(own_files), *incoming_files])
                 for hour in filter(hours.__contains__, key.hours):
@@ -79,7 +78,12 @@ class FileBuilder:
         self._generation = 0
         self._versions: dict[int, HourVersion] = {}
         self._sources: dict[int, HourlyFile | None] = {}  # by hour; None stands for the table `derived`
-        cursor.execute(f"CREATE TEMP TABLE derived ({_COLUMNS})")
+        self._name_indexes: dict[RowName, int] = {}
+        hour_columns = ", ".join(f"{name} INTEGER DEFAULT 0" for name in HOUR_COLUMNS)
+        cursor.execute(f"""
+            CREATE TEMP TABLE derived
+            (device_id VARCHAR, start TIMESTAMPTZ, name_index INTEGER, hours INTEGER, {hour_columns})
+        """)
 
     def add_files(self, source_files: Iterable[HourlyFile]) -> None:
         """Of two files with equally many reports of an hour, the earlier one supplies it."""
@@ -101,39 +105,41 @@ class FileBuilder:
             for start, end in itertools.pairwise(version.list_boundaries(hour)):
                 reader = MinuteReader(connection, [plan_minutes(start, end)])
                 batches = reader.sum_cameras(device_ids, np.array([start, end]), has_current_layouts=False)
-                parts += [(sums, [start, end]) for sums, _ in batches]
+                parts += [(sums, start) for sums, _ in batches]
+        if any(exceeds_value_range(sums.measures) for sums, _ in parts):
+            raise DpsplitError(f"hour {hour} has a sum above {MAX_VALUE:,}, which no camera can have counted")
         self.add_versions({hour: version})
-        for sums, boundaries in parts:
-            self.add_sums(sums, boundaries)
+        for sums, start in parts:
+            self.add_sums(sums, start, np.ones((len(sums.keys), 1), np.bool_))
 
     def add_versions(self, versions: Mapping[int, HourVersion]) -> None:
         """Declare hours whose rows `add_sums` supplies."""
         self._versions |= versions
         self._sources |= dict.fromkeys(versions)
 
-    def add_sums(self, sums: SeriesSums, boundaries: Sequence[int]) -> None:
-        device_indexes = {name: index for index, name in enumerate(dict.fromkeys(sums.subjects))}
-        key_indexes = {key: index for index, key in enumerate(dict.fromkeys(sums.keys))}
-        engine.create_key_table(self._cursor, list(key_indexes))
-        columns: dict[str, tuple[str, Sequence[object]]] = {
-            "device_id": ("VARCHAR", list(device_indexes)),
-            "device_index": ("INTEGER", [*device_indexes.values()]),
-        }
-        engine.create_table(self._cursor, "devices", columns)
-        interval_count = len(boundaries) - 1
-        arrays = {
-            "device_index": np.array([device_indexes[name] for name in sums.subjects], np.int32).repeat(interval_count),
-            "key_index": np.array([key_indexes[key] for key in sums.keys], np.int32).repeat(interval_count),
-            "start_us": np.tile(60_000_000 * np.array(boundaries[:-1], np.int64), len(sums.keys)),
-            "duration_s": np.tile(60 * np.diff(boundaries), len(sums.keys)),
-        }
-        self._cursor.register("sums", arrays | {name: item.ravel() for name, item in sums.measures._asdict().items()})
-        self._cursor.execute(f"""
-            INSERT INTO derived
-            SELECT device_id, make_timestamptz(start_us), duration_s, {engine.KEY_COLUMNS},
-                {", ".join(Measures._fields)}
-            FROM sums JOIN devices USING (device_index) JOIN keys USING (key_index)
-        """)
+    def add_sums(self, sums: SeriesSums, start_minute: int, is_present: NDArray[np.bool_]) -> None:
+        """Add the periods that start at `start_minute` and at each hour after it, in which series may be absent."""
+        first_hour = start_minute // 60 % 24
+        hour_indexes = first_hour + np.arange(is_present.shape[1])
+        for rows in build_rows(sums, is_present):
+            if len(rows.values):
+                names = [self._name_indexes.setdefault(name, len(self._name_indexes)) for name in rows.names]
+                arrays = {
+                    "device_index": rows.device_indexes,
+                    "name_index": np.array(names)[rows.name_indexes],
+                    "hours": rows.is_present @ (1 << hour_indexes),
+                }
+                arrays |= {
+                    HOUR_COLUMNS[hour]: column.copy() for hour, column in zip(hour_indexes, rows.values.T, strict=True)
+                }
+                device_list = engine.format_list(rows.device_ids, "VARCHAR")
+                self._cursor.register("new_rows", arrays)
+                self._cursor.execute(f"""
+                    INSERT INTO derived BY NAME
+                    SELECT * EXCLUDE (device_index), {device_list}[device_index + 1] AS device_id,
+                        make_timestamptz({60_000_000 * (start_minute - 60 * first_hour)}) AS start
+                    FROM new_rows
+                """)
 
     def write_file(self) -> Path | None:
         """Return the durable file, or None if no source has an hour. A file that has every hour is kept as it is."""
@@ -144,7 +150,7 @@ class FileBuilder:
         if only_file:
             path = only_file.path.replace(self._directory.path / only_file.path.name)
         else:
-            temporary_path = self._directory.path / _TEMPORARY_NAME
+            temporary_path = self._directory.path / f".{self._key.day}.{self._key.shard}.tmp"  # a retry replaces it
             self._copy_rows(temporary_path, source_files.values())
             with temporary_path.open("rb") as content:
                 os.fsync(content.fileno())
@@ -154,20 +160,27 @@ class FileBuilder:
         return path
 
     def _copy_rows(self, path: Path, source_files: Iterable[HourlyFile | None]) -> None:
-        """`is_first` marks one row of each series of a camera, so that a query lists them without reading the rest."""
-        selections = ["FROM derived"]
+        """Each source has zeros in the hours that it does not supply, so their sums merge the sources' rows."""
+        names = list(self._name_indexes)
+        columns = {field: (_NAME_TYPES[field], [getattr(name, field) for name in names]) for field in RowName._fields}
+        engine.create_table(self._cursor, "names", name_index=("INTEGER", list(range(len(names)))), **columns)
+        key_columns = f"device_id, start, {_NAME_COLUMNS}"
+        selections = [
+            f"SELECT {key_columns}, hours, {', '.join(HOUR_COLUMNS)} FROM derived JOIN names USING (name_index)"
+        ]
         for file in filter(None, source_files):
-            hours = [hour for hour, source in self._sources.items() if source is file]
-            selections.append(f"""
-                SELECT * EXCLUDE (is_first) FROM {engine.format_scan([file.path])}
-                WHERE epoch_us(start) // 3600000000 IN {hours}
-            """)
+            is_taken = [self._sources.get(hour) is file for hour in self._key.hours]
+            values = ", ".join(name if is_taken[hour] else "0" for hour, name in enumerate(HOUR_COLUMNS))
+            hours = f"hours & {sum(1 << hour for hour in range(24) if is_taken[hour])}"
+            selections.append(
+                f"SELECT {key_columns}, {hours}, {values} FROM {engine.format_scan([file.path])} WHERE {hours} != 0"
+            )
         metadata = FileMetadata(self._directory.partition, self._generation, dict(sorted(self._versions.items())))
-        series_columns = f"device_id, {engine.KEY_COLUMNS}"
+        sums = ", ".join(f"sum({name})::INTEGER AS {name}" for name in HOUR_COLUMNS)
         self._cursor.execute(f"""
             COPY (
-                SELECT *, start = min(start) OVER (PARTITION BY {series_columns}) AS is_first
-                FROM ({" UNION ALL ".join(selections)}) ORDER BY {series_columns}, start
+                SELECT {key_columns}, bit_or(hours) AS hours, {sums} FROM ({" UNION ALL ".join(selections)})
+                GROUP BY ALL ORDER BY section, device_id, series_id, start
             ) TO {engine.quote_text(str(path))}
             ({_PARQUET_OPTIONS}, USE_TMP_FILE false, KV_METADATA {{versions: '{files.encode_metadata(metadata)}'}})
         """)

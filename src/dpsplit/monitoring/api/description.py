@@ -8,7 +8,7 @@ import msgspec
 from dpsplit.common.version import get_software_version
 from dpsplit.monitoring.api.parameters import CAMERA_PARAMETERS, COUNT_PARAMETERS, Parameter
 from dpsplit.monitoring.count_reports import MAX_REPORT_ROW_COUNT
-from dpsplit.monitoring.counts import CountRow
+from dpsplit.monitoring.counts import CountRow, EventRow
 from dpsplit.protocol.control_room_messages import CameraStatus
 
 _ERRORS = {
@@ -77,8 +77,13 @@ def _list_properties(row_type: type[msgspec.Struct]) -> dict[str, Any]:
 
 
 def _describe_count_row() -> dict[str, Any]:
-    properties = _list_properties(CountRow)
-    required_names = [name for name in properties if name != "device_id"]
+    """A row has the columns of lines and zones or, with the parameter `kind`, those of that kind."""
+    shape_properties = _list_properties(CountRow)
+    event_properties = _list_properties(EventRow)
+    required_names = [name for name in shape_properties if name in event_properties and name != "device_id"]
+    properties = {name: item | {"description": "Only with `kind`."} for name, item in event_properties.items()}
+    properties |= {name: item | {"description": "Only without `kind`."} for name, item in shape_properties.items()}
+    properties |= {name: shape_properties[name] for name in required_names}
     properties |= {
         "device_id": {"type": "string", "description": "Absent from a sum, unless it groups by device_id."},
         "start": {"type": "string", "format": "date-time"},

@@ -2,12 +2,13 @@
 
 import zoneinfo
 from collections.abc import Mapping
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, get_args
 
 from multidict import MultiMapping
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.monitoring.count_reports import MAX_GROUP_KEY_COUNT
+from dpsplit.protocol.control_room_messages import EventKind
 
 _BOOLEAN_VALUES = {"true": True, "false": False}
 _TIME_TEXT = "An ISO 8601 time, Unix seconds or milliseconds, or an age such as 7d."
@@ -19,10 +20,13 @@ class Parameter(NamedTuple):
     default: str | bool | tuple[()]
     description: str
     example: object = None
+    choices: tuple[str, ...] = ()
 
     def build_schema(self) -> dict[str, Any]:
         if isinstance(self.default, tuple):
             return {"type": "array", "items": {"type": "string"}}
+        if self.choices:
+            return {"type": "string", "enum": [self.default, *self.choices]}
         return {"type": "boolean" if isinstance(self.default, bool) else "string", "default": self.default}
 
 
@@ -40,6 +44,7 @@ COUNT_PARAMETERS = _SELECTION_PARAMETERS | {
     ),
     "sum": Parameter(False, "Sum all selected cameras."),
     "total": Parameter(False, "As `sum`, and also over all lines and directions, and over all zones."),
+    "kind": Parameter("", "Tracks, movements or visits, in place of lines and zones.", choices=get_args(EventKind)),
     "line": Parameter("", "Only the line or zone of this name."),
     "since": Parameter("", f"{_TIME_TEXT} By default, the start of the day.", "7d"),
     "until": Parameter("", f"{_TIME_TEXT} By default, now."),
@@ -68,6 +73,8 @@ def parse_parameters(query: MultiMapping[str], parameters: Mapping[str, Paramete
             raise InvalidInputError(f"{name} takes one value, but is given {len(texts)} times")
         elif not texts:
             values[name] = parameter.default
+        elif parameter.choices and texts[0] not in (parameter.default, *parameter.choices):
+            raise InvalidInputError(f"{name} must be one of {', '.join(parameter.choices)}, got {texts[0][:80]!r}")
         elif isinstance(parameter.default, str):
             values[name] = texts[0] or parameter.default
         elif texts[0].lower() in _BOOLEAN_VALUES:

@@ -151,6 +151,7 @@ class Api:
             is_summed=values["sum"],
             is_total=values["total"],
             shape_name=values["line"] or None,
+            kind=values["kind"] or None,
         )
         offsets_minutes = counts.list_utc_offsets(boundaries, time_zone)
         report = CountReport(self._runtime, self._label_reader, query, now_s, offsets_minutes)

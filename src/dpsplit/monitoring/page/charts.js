@@ -1,8 +1,8 @@
 // A camera's counts: one bar chart per line or zone, and their export.
 
 import { callMethod, downloadFile, startPolling } from "./api.js";
-import { createElement, createSvgElement, setText, showError, updateChildren } from "./dom.js";
-import { createTimeFormatter, formatCount, formatWords, getClassColor, listUtcOffsets } from "./format.js";
+import { createElement, createSvgElement, setText, showError, updateChildren, updateTable } from "./dom.js";
+import { createTimeFormatter, formatCount, formatPercent, formatSeconds, formatWords, getClassColor, listUtcOffsets } from "./format.js";
 
 const formatClock = createTimeFormatter({ hour: "2-digit", minute: "2-digit" });
 const formatDay = createTimeFormatter({ month: "short", day: "numeric" });
@@ -14,6 +14,16 @@ const PERIODS = [
 ];
 const PLOT = { left: 46, top: 16, bottom: 156 };
 const CHART_NOTE = "Grey marks time without a feed: it is missing, not zero. Paler grey is partly missing. An amber mark above a bar flags time in which the camera could not count reliably.";
+
+const describeEvent = ({ kind, name, direction }) => ({ track: "Objects seen", movement: `From ${name} to ${direction}`, visit: `Visits to ${name}` })[kind];
+const EVENT_COLUMNS = [
+  { label: "In this period", getText: describeEvent },
+  { label: "Class", getText: (item) => item.class_name },
+  { label: "Count", className: "number", getText: (item) => formatCount(item.values[0]) },
+  { label: "Mean time in the zone", className: "number", getText: (item) => formatSeconds(item.mean_dwell_s[0]) },
+  { label: "Time missing", className: "number", getText: (item) => formatPercent(Math.max(0, 1 - item.observed_s[0] / item.durationS)) },
+  { label: "Time flagged", className: "number", getText: (item) => formatPercent(Math.min(1, (item.flagged_s[0] ?? 0) / item.durationS)) },
+];
 
 const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
 
@@ -113,14 +123,22 @@ export function showCharts(signal, deviceId, parts) {
 
   async function loadCounts() {
     const request = buildRequest();
-    return { ...(await callMethod("query_counts", request)), boundaries: request.boundaries };
+    const [start, end] = [request.boundaries[0], request.boundaries.at(-1)];
+    const eventRequest = { ...request, boundaries: [start, end], kinds: ["track", "movement", "visit"] };
+    const [{ series }, { series: events }] = await Promise.all([request, eventRequest].map((item) => callMethod("query_counts", item)));
+    const durationS = Math.max(1, Math.min(60 * end, Date.now() / 1000) - 60 * start);
+    return { series, events: events.map((item) => ({ ...item, durationS })), boundaries: request.boundaries };
   }
 
-  function showCounts({ series, boundaries }) {
-    shownCounts = { series, boundaries };
+  function showCounts({ series, events, boundaries }) {
+    shownCounts = { series, events, boundaries };
     const knownNames = new Set([...parts.className.options].map((option) => option.value));
-    for (const name of new Set(series.map((item) => item.class_name))) if (!knownNames.has(name)) parts.className.add(new Option(name, name));
-    const selected = series.filter((item) => ["", item.class_name].includes(parts.className.value));
+    for (const name of new Set([...series, ...events].map((item) => item.class_name))) if (!knownNames.has(name)) parts.className.add(new Option(name, name));
+    const isSelected = (item) => ["", item.class_name].includes(parts.className.value);
+    const selected = series.filter(isSelected);
+    // Many lines give hundreds of possible movements, so only those that have occurred are listed.
+    const shownEvents = events.filter((item) => isSelected(item) && (item.kind !== "movement" || item.values[0]));
+    updateTable(parts.events, EVENT_COLUMNS, shownEvents, (item) => JSON.stringify([item.kind, item.name, item.direction, item.class_name]), "");
     const shapes = [...Map.groupBy(selected, (item) => `${item.kind} ${item.name}`)];
     updateChildren(parts.charts, shapes, ([key]) => key, createFigure, () => {});
     shapes.forEach(([, shapeSeries], index) => {
@@ -132,7 +150,7 @@ export function showCharts(signal, deviceId, parts) {
       });
       drawChart(svg, caption, shapeSeries, boundaries, getPeriod());
     });
-    setText(parts.chartNote, series.length ? CHART_NOTE : "Nothing is counted until the camera has a line or a zone, and a feed.");
+    setText(parts.chartNote, series.length ? CHART_NOTE : "Nothing is charted until the camera has a line or a zone, and a feed.");
   }
 
   async function exportCounts() {
@@ -146,6 +164,7 @@ export function showCharts(signal, deviceId, parts) {
   /** The previous period's counts must not stay under the new selection while its query runs or fails. */
   function changePeriod() {
     parts.charts.replaceChildren();
+    parts.events.replaceChildren();
     setText(parts.chartNote, "The counts of this period have not been loaded.");
     shownCounts = null;
     refresh();

@@ -16,6 +16,7 @@ export const STATES = {
 export const capitalizeText = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 export const formatWords = (identifier) => identifier.replaceAll("_", " ");
 export const formatCount = (value) => (value == null ? null : Math.round(value).toLocaleString());
+export const formatSeconds = (value) => (value == null ? null : `${value.toFixed(1)} s`);
 export const formatPercent = (fraction) =>
   fraction > 0 && fraction < 0.0001 ? "under 0.01%" : `${(100 * fraction).toFixed(fraction < 0.1 ? 2 : 1)}%`;
 export const formatSpend = ({ feature_epsilon: budget, feature_epsilon_spent: spent }) =>

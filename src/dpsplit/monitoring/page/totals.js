@@ -2,7 +2,7 @@
 
 import { callMethod, downloadFile, startPolling } from "./api.js";
 import { setText, showError, showTemplate, updateTable } from "./dom.js";
-import { capitalizeText, formatCount, formatPercent, formatWords, listUtcOffsets } from "./format.js";
+import { capitalizeText, formatCount, formatPercent, formatSeconds, formatWords, listUtcOffsets } from "./format.js";
 
 const PAGE_SIZE = 50;
 const QUERY_TIMEOUT_MS = 130_000;
@@ -14,10 +14,14 @@ const PERIODS = [
   { label: "Last 30 full days", firstDay: -30, endDay: 0 },
   { label: "Last 365 full days", firstDay: -365, endDay: 0 },
 ];
-// `getValue` is null where nothing was observed.
+// A column is null where nothing was observed.
 const MEASURES = [
-  { label: "Line crossings", isRow: (row) => row.line != null, getValue: (row) => row.count, format: formatCount },
-  { label: "Mean occupancy of a zone", isRow: (row) => row.zone != null, getValue: (row) => row.mean_occupancy, format: (value) => value?.toFixed(2) },
+  { label: "Line crossings", isRow: (row) => row.line != null, column: "count", format: formatCount },
+  { label: "Objects seen", kind: "track", column: "count", format: formatCount },
+  { label: "Movements between lines", kind: "movement", column: "count", format: formatCount },
+  { label: "Visits to zones", kind: "visit", column: "count", format: formatCount },
+  { label: "Mean time in a zone", kind: "visit", column: "mean_dwell_s", format: formatSeconds },
+  { label: "Mean occupancy of a zone", isRow: (row) => row.zone != null, column: "mean_occupancy", format: (value) => value?.toFixed(2) },
 ];
 
 /** Return the local midnights of the period, in minutes since the Unix epoch. */
@@ -29,14 +33,14 @@ function listMidnights({ firstDay, endDay }) {
 
 /** Return one object per group. A row's first column is its label, whatever name the column got. */
 function buildGroups(rows, measure, hasKey) {
-  const groups = Map.groupBy(rows.filter(measure.isRow), (row) => (hasKey ? Object.values(row)[0] : "All selected cameras"));
+  const groups = Map.groupBy(rows.filter(measure.isRow ?? Boolean), (row) => (hasKey ? Object.values(row)[0] : "All selected cameras"));
   return [...groups].map(([name, groupRows]) => {
     const sumColumn = (column) => groupRows.reduce((sum, row) => sum + row[column], 0);
     const durationS = sumColumn("observed_s") + sumColumn("missing_s");
     return {
       name,
-      values: new Map(groupRows.map((row) => [row.class_name, measure.getValue(row)])),
-      total: groupRows.reduce((sum, row) => sum + measure.getValue(row), 0),
+      values: new Map(groupRows.map((row) => [row.class_name, row[measure.column]])),
+      total: groupRows.reduce((sum, row) => sum + row[measure.column], 0),
       cameraCount: Math.max(...groupRows.map((row) => row.camera_count)),
       missingFraction: durationS && sumColumn("missing_s") / durationS,
       flaggedFraction: durationS && sumColumn("flagged_s") / durationS,
@@ -72,7 +76,7 @@ export async function showTotals(signal) {
 
   function buildRequest(boundaries) {
     const labels = parts.filterKey.value && parts.filterValue.value ? [`${parts.filterKey.value}=${parts.filterValue.value}`] : [];
-    const query = { boundaries, labels, group_by: parts.groupKey.value ? [parts.groupKey.value] : [], is_total: true };
+    const query = { boundaries, labels, group_by: parts.groupKey.value ? [parts.groupKey.value] : [], is_total: true, kind: MEASURES[parts.measure.value].kind };
     return { query, utc_offsets_minutes: listUtcOffsets(boundaries) };
   }
 
@@ -120,7 +124,7 @@ export async function showTotals(signal) {
   parts.hint.hidden = !labels || labelValues.size > 0;
 
   const refresh = startPolling(signal, POLL_INTERVAL_MS, loadRows, setRows, () => setRows(null));
-  parts.period.onchange = parts.groupKey.onchange = parts.filterValue.onchange = () => {
+  parts.measure.onchange = parts.period.onchange = parts.groupKey.onchange = parts.filterValue.onchange = () => {
     offset = 0;
     setRows(null);
     refresh();
@@ -130,7 +134,6 @@ export async function showTotals(signal) {
     showFilterValues();
     if (hadFilter) parts.period.onchange();
   };
-  parts.measure.onchange = showRows;
   for (const [button, step] of [[parts.previous, -PAGE_SIZE], [parts.next, PAGE_SIZE]]) {
     button.onclick = () => {
       offset += step;
