@@ -18,6 +18,7 @@ from unittest import mock
 
 from dpsplit.clients.edge_list import EdgeList
 from dpsplit.common.errors import NoSpareCapacityError, UnavailableError
+from dpsplit.common.tasks import sleep_until_tick
 from dpsplit.configuration.endpoints import EdgeEndpoint
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.device import transitions
@@ -25,6 +26,7 @@ from dpsplit.device.edge_link import EdgeLink
 from dpsplit.device.state_machine import DeviceStateMachine
 from dpsplit.edge.balancing import Balancer
 from dpsplit.edge.worker_messages import SetAdvertisement, WorkerReport
+from dpsplit.edge.worker_pool import REPORT_INTERVAL_S
 from dpsplit.edge.worker_state import WorkerState
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.profiles import get_profile
@@ -40,7 +42,6 @@ _GRANTED_TOTAL = 2**60
 _BATCH_WAIT_S = 0.004
 _MAX_BACKLOG_S = 0.025
 _MAX_HOST_BACKLOG_S = 0.2
-_REPORT_INTERVAL_S = 0.5
 _PRESENCE_TIMEOUT_S = 2.0
 _SILENT_LIST_DURATION_S = 21.0  # three accountants, once timeouts have raised the client's estimate of the round trip
 _TARGET_UTILIZATION = 0.8
@@ -172,7 +173,7 @@ class Edge:
             report = await self._worker.collect_report(max_stall_s=1)
             for session_id in report.closed_session_ids:
                 self._worker.release_session_id(session_id)
-            await asyncio.sleep(_REPORT_INTERVAL_S)
+            await sleep_until_tick(REPORT_INTERVAL_S)
 
     async def _report(self, command, max_stall_s):
         now_s = self._fleet.now_s
@@ -377,6 +378,7 @@ def run_virtual_fleet(scenario, *arguments, seed=0):
         stack.callback(random.setstate, random.getstate())
         random.seed(seed)
         stack.enter_context(mock.patch("time.monotonic", lambda: selector.now_s))
+        stack.enter_context(mock.patch("dpsplit.common.tasks._TICK_PHASE_S", 0))  # or ticks depend on the process ID
         stack.callback(logging.disable, logging.NOTSET)
         logging.disable(logging.WARNING)
         stack.callback(gc.enable)

@@ -18,7 +18,7 @@ from dpsplit.common.tasks import run_concurrently, run_for_each, sleep_until_tic
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.edge.model_cache import ModelCache
 from dpsplit.edge.move_planner import LoadLimit, MovePlanner, WorkerLoad
-from dpsplit.edge.worker_pool import WorkerPool
+from dpsplit.edge.worker_pool import REPORT_INTERVAL_S, WorkerPool
 from dpsplit.edge.worker_state import WorkerState
 from dpsplit.protocol.edge_messages import ANNOUNCE_EDGE, LIST_EDGES, LISTING_LIFETIME_S, EdgeListing
 from dpsplit.protocol.identity import Identity, Role
@@ -29,7 +29,8 @@ from dpsplit.transport.runtime import Runtime
 _ANNOUNCEMENT_INTERVAL_S = 0.5
 # An edge whose listing is older has missed several announcements, and is offered to no device.
 _MAX_OFFER_AGE_S = 3.0
-_PLAN_INTERVAL_S = 0.2  # an edge with an excess also exchanges the listings this often
+_EXCESS_ANNOUNCEMENT_INTERVAL_S = 0.2
+_PLAN_DELAY_S = 0.03  # from the request for the workers' reports, which the plan then uses
 _POLL_INTERVAL_S = 0.5
 # How long a stopping edge waits for its devices to leave, without and with spare capacity elsewhere.
 _MIN_HANDOVER_S = 1.0
@@ -130,7 +131,9 @@ class Balancer:
             with contextlib.suppress(DpsplitError):  # the polling of the policy reports an outage
                 for peer in await self._runtime.client.call_method(accountant, ANNOUNCE_EDGE, listing):
                     self._store_listing(peer)
-            await asyncio.sleep(_PLAN_INTERVAL_S if listing.excess_frame_rate else _ANNOUNCEMENT_INTERVAL_S)
+            # The calls to different accountants drift apart, so the newest listing at any of them is more recent.
+            interval_s = _EXCESS_ANNOUNCEMENT_INTERVAL_S if listing.excess_frame_rate else _ANNOUNCEMENT_INTERVAL_S
+            await asyncio.sleep(interval_s * random.uniform(0.8, 1.2))
 
     def _store_listing(self, peer: EdgeListing) -> None:
         announced_at_s = time.monotonic() - peer.age_ms / 1000
@@ -161,7 +164,8 @@ class Balancer:
     async def _move_devices(self) -> None:
         planner = MovePlanner()
         while True:
-            await sleep_until_tick(_PLAN_INTERVAL_S)
+            await sleep_until_tick(REPORT_INTERVAL_S)
+            await asyncio.sleep(_PLAN_DELAY_S)
             workers = self._pool.list_serving_workers()
             loads = list(map(_describe_load, workers, self._get_signed_spare_rates(workers)))
             own = self._build_listing()

@@ -27,7 +27,7 @@ MOVE_TIMEOUT_S = 2.0
 # A move shows in its target's listing after this time. Until then, it counts against that edge's spare capacity.
 _LISTING_DELAY_S = 2.5
 # A listing shows an edge's load of up to this long before its announcement.
-_MEASUREMENT_DELAY_S = 0.5
+_MEASUREMENT_DELAY_S = 0.35
 # A device is asked to return to its home edge at most this often, and not earlier after its arrival. That
 # exceeds the time for which it refuses an edge that has failed it once.
 RETURN_INTERVAL_S = 20.0

@@ -28,7 +28,7 @@ _BATCH_INTERVAL_S = 0.004
 _POLL_TIMEOUT_S = 0.02
 _IDLE_TIMER_INTERVAL_S = 0.17  # no multiple of a CPU quota's period
 _MAX_OPENING_DURATION_S = 0.002  # further sessions are opened after the next batch
-# A running control process collects a report twice a second. A hung one applies no policy and delivers no feed.
+# A running control process collects a report four times a second. A hung one applies no policy and delivers no feed.
 _COMMAND_TIMEOUT_S = 6.0
 # A worker learns of no stop or revocation then, so it closes the sessions that have not moved. This counts rate
 # windows, so that a pause of the whole machine closes none.

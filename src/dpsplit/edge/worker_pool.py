@@ -35,7 +35,7 @@ from dpsplit.transport.runtime import Runtime
 # A worker that has stalled for this long is killed and replaced.
 REPLACEMENT_STALL_S = 6.0
 _START_TIMEOUT_S = 600.0  # the first start compiles the head
-_REPORT_INTERVAL_S = 0.5
+REPORT_INTERVAL_S = 0.25  # that of the feed's commands, so both share a message
 _RESTART_DELAY_S = 0.5
 _FEED_TIMEOUT_S = 0.2
 _EXPIRY_CHECK_INTERVAL_S = 1.0
@@ -286,4 +286,4 @@ class WorkerPool:
                 served_spend = self._session_runs[worker].pop(session_id), spend
                 self._served_spends[device_id] = max(served_spend, self._served_spends.get(device_id, served_spend))
                 self._send_served_spend(device_id)
-            await sleep_until_tick(_REPORT_INTERVAL_S)
+            await sleep_until_tick(REPORT_INTERVAL_S)
