@@ -8,19 +8,18 @@ import pytest
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.simulation.history_events import EventLog, EventWriter
-from dpsplit.simulation.history_frames import RECORD_DTYPE, FrameWriter, RecordKind, build_packer, read_records
+from dpsplit.simulation.history_frames import RECORD_DTYPE, FrameWriter, read_records
 from dpsplit.simulation.recorded_events import ResultSampled, RunClosed, RunStarted
 
 KILLED_WRITER = """
 import os, pathlib, signal, sys
 from dpsplit.simulation.history_events import EventWriter
 from dpsplit.simulation.recorded_events import RunClosed
-from dpsplit.simulation.history_frames import FrameWriter, build_packer
+from dpsplit.simulation.history_frames import FrameWriter
 directory = pathlib.Path(sys.argv[1])
 frames, events = FrameWriter(directory / "frames"), EventWriter(directory / "events")
 for index in range(5000):
-    offset = frames.allocate_record()
-    build_packer("frame_index kind")(frames.window, offset, index, 1)
+    frames.append_capture(0, index, 0)
     events.append_event(index, RunClosed())
 os.kill(os.getpid(), signal.SIGKILL)
 """
@@ -35,15 +34,24 @@ def test_every_appended_record_survives_sigkill(tmp_path):
 def test_each_field_of_a_record_is_read_back(tmp_path):
     values = tuple(range(1, 1 + len(RECORD_DTYPE)))
     frames = FrameWriter(tmp_path / "frames")
-    for names in (" ".join(RECORD_DTYPE.names), "value kind"):
-        build_packer(names)(frames.window, frames.allocate_record(), *values[: len(names.split())])
-    assert read_records(tmp_path / "frames").tolist() == [values, (0, 1, *[0] * (len(values) - 3), 2)]
+    frames.append_record(values)
+    frames.append_capture(0, 0, 1)
+    assert read_records(tmp_path / "frames").tolist() == [values, (0, 1, *[0] * (len(values) - 3), 1)]
+
+
+def test_window_that_moves_early_loses_no_record(tmp_path):
+    frames = FrameWriter(tmp_path / "frames")
+    for index in range(5000):
+        frames.append_capture(0, index, 0)
+        if frames.is_near_end or index % 1001 == 0:
+            frames.move_window()
+    assert read_records(tmp_path / "frames")["frame_index"].tolist() == list(range(5000))
 
 
 def test_torn_last_record_is_ignored_at_every_length(tmp_path):
     frames, events = FrameWriter(tmp_path / "frames"), EventWriter(tmp_path / "events")
     for index in range(2):
-        build_packer("frame_index kind")(frames.window, frames.allocate_record(), index, RecordKind.CAPTURE)
+        frames.append_capture(0, index, 0)
         events.append_event(1.0, ResultSampled(0, 1, None, None, True, np.arange(3), None))
     records, event_size = (tmp_path / "frames").read_bytes(), (tmp_path / "events").stat().st_size // 2
     for size in range(RECORD_DTYPE.itemsize, 2 * RECORD_DTYPE.itemsize):

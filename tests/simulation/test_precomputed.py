@@ -27,7 +27,7 @@ def test_precomputed_devices_share_processes_and_a_fault_selects_its_fraction_of
     assert sum(not device.is_precomputed for device in targets) == pytest.approx(15, abs=4)
 
 
-@pytest.mark.parametrize(("round_interval_s", "process_count"), [(600, 4), (15, 20)])
+@pytest.mark.parametrize(("round_interval_s", "process_count"), [(600, 1), (15, 20)])
 def test_short_rounds_spread_precomputed_devices_over_more_processes(round_interval_s, process_count):
     table = {
         "cluster": {"round_interval_s": round_interval_s},

@@ -17,7 +17,8 @@ from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.fleet import Fleet
 from dpsplit.simulation.injector import Injector
 from dpsplit.simulation.layout import assign_rows
-from dpsplit.simulation.network import SimulatedNetwork, build_uniform_link
+from dpsplit.simulation.link_delay import LinkDelay
+from dpsplit.simulation.network import SimulatedNetwork
 from dpsplit.simulation.placement import Placement
 from dpsplit.simulation.rendezvous import HostGroup, RemoteRendezvous, derive_cipher, serve_rendezvous
 from dpsplit.simulation.scenario import NetworkSettings, Scenario
@@ -34,7 +35,7 @@ async def link(deployment, tmp_path):
     """Yield the runner's fault table, a function that calls a server, and the requests that the server received."""
     table, requests = FaultTable.create(tmp_path / "table", [Role.ACCOUNTANT, Role.DEVICE]), []
     server = deployment.build_runtime(Role.ACCOUNTANT)
-    latency = build_uniform_link(NetworkSettings(round_trip_ms=ROUND_TRIP_MS))
+    latency = LinkDelay(NetworkSettings(round_trip_ms=ROUND_TRIP_MS)).draw_round_trip_s
     network = SimulatedNetwork(FaultTable(tmp_path / "table"), DEVICE_ROW, {server.name: SERVER_ROW}, latency)
     device = deployment.build_runtime(Role.DEVICE, "camera", network=network)
 
@@ -132,7 +133,8 @@ def datagram_link(tmp_path):
     """Return a channel whose timers the test runs, and the channel beneath it."""
     table = FaultTable.create(tmp_path / "table", [Role.EDGE, Role.DEVICE])
     table.link_fault_counts[DEVICE_ROW] = 1
-    link = types.SimpleNamespace(table=table, timers=[], inner=mock.Mock(), round_trip_s=0.05)
+    link = types.SimpleNamespace(table=table, timers=[], inner=mock.Mock(address_number=0), round_trip_s=0.05)
+    link.inner.change_address.side_effect = lambda number: setattr(link.inner, "address_number", number)
     network = SimulatedNetwork(
         table,
         DEVICE_ROW,

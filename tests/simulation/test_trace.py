@@ -5,7 +5,10 @@ import numpy as np
 import pytest
 
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.simulation.scenario import load_scenario
+from dpsplit.protocol.identity import Role
+from dpsplit.simulation.fault_table import FaultTable
+from dpsplit.simulation.link_delay import LinkDelay
+from dpsplit.simulation.scenario import NetworkSettings, load_scenario
 from dpsplit.simulation.trace import load_trace
 
 TABLE = "test_index,time_s,round_trip_ms\n0,0.0,50\n0,0.2,\n0,0.4,70\n1,0.0,300\n"
@@ -21,9 +24,13 @@ def test_tests_play_in_turn_and_repeat(tmp_path, name, content):
     trace = load_trace(tmp_path / name)
     times_s = [0.1, 0.3, 0.5, 0.7, 0.9]
     expected_s = [0.05, math.inf, 0.07, 0.3, 0.05]
-    assert (
-        list(map(trace.get_round_trip_s, times_s)) == trace.get_round_trips_s(np.array(times_s)).tolist() == expected_s
-    )
+    assert trace.get_round_trips_s(np.array(times_s)).tolist() == expected_s
+    table = FaultTable.create(tmp_path / "table", [Role.DEVICE])
+    delay = LinkDelay(NetworkSettings(round_trip_ms=1, jitter_ms=1))
+    delay.replay_trace(trace, -7, table)
+    assert delay.draw_round_trip_s(0) == trace.median_round_trip_s
+    table.header.start_monotonic_s = 100
+    assert [delay.draw_round_trip_s(107 + time_s) for time_s in times_s] == expected_s
 
 
 @pytest.mark.parametrize(

@@ -62,4 +62,4 @@ def decode_fields(codes: NDArray[np.uint8]) -> Boxes:
 
 def get_activity(reply: bytes) -> float:
     """Return `decode_reply(reply).activity`, without decoding the boxes."""
-    return reply[0] / 255 if reply else 0.0
+    return reply[0] / 255 if len(reply) else 0.0

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from dpsplit.configuration.privacy import MAX_FPS
 from dpsplit.device.transitions import GrantReceived
+from dpsplit.flat_objects import FlatObject, declare_fields
 from dpsplit.privacy.spending import SpendingLimits
 from dpsplit.protocol.budget_messages import MAX_GRANT_S, ReserveBudgetRequest
 from dpsplit.protocol.signatures import Signed
@@ -28,26 +29,43 @@ def compute_grant_s(age_s: float) -> float:
     return min(MAX_GRANT_S, FIRST_GRANT_S + _GRANT_PER_AGE * age_s)
 
 
-class Budget:
+@declare_fields
+class Budget(FlatObject):
+    min_cost: int
+    _cap: int
+    _is_recorded: bool
+    _fps: float
+    _block_frame_count: int
+    renewal_advance: float  # the share of the interval by which it renews early, unlike other devices
+    initial_age_s: float  # a simulation starts its devices with the grants of older runs
+    incarnation: int
+    next_frame_index: int
+    first_frame_index: int
+    _frame_limit: int
+    is_closed: bool  # until an operator runs `dpsplit budget open`
+    has_grant: bool
+    granted_total: int
+    spent_total: int
+    unreserved_budget: int
+    frame_count: int
+    planned_frame_count: int
+    _lease_ends_at_boot_s: float
+    _suspended_s: float  # as of `measure_suspension`
+
     def __init__(self, limits: SpendingLimits, *, fps: float, is_recorded: bool) -> None:
         self.set_limits(limits)
         self._is_recorded = is_recorded
         # A file's `fps` has no limit, and a restore charges for an unspent grant at `MAX_FPS`.
         self._fps = min(fps, MAX_FPS)
         self._block_frame_count = max(2, math.ceil(_FRAME_LIMIT_BLOCK_S * self._fps))
-        self.renewal_advance = 0.0  # the share of the interval by which it renews early, unlike other devices
-        self.initial_age_s = 0.0  # a simulation starts its devices with the grants of older runs
         self.get_suspended_s: Callable[[], float] = lambda: 0.0
         self.get_unsent_cost: Callable[[], int] = lambda: 0  # of the releases that are charged, and wait for their slot
-        self.next_frame_index = 0
-        self.first_frame_index = 0
-        self.incarnation = 0
-        self.is_closed = False  # until an operator runs `dpsplit budget open`
         self.forfeit_grant()
 
     def set_limits(self, limits: SpendingLimits) -> None:
         self.limits = limits
         self.min_cost = limits.levels[0]
+        self._cap = limits.cap
 
     @property
     def unspent_grant(self) -> int:
@@ -64,7 +82,7 @@ class Budget:
 
     @property
     def is_exhausted(self) -> bool:
-        return self.grant is not None and not self.is_closed and self.remaining_budget < self.min_cost
+        return self.has_grant and not self.is_closed and self.remaining_budget < self.min_cost
 
     @property
     def reserved_indexes(self) -> range | None:
@@ -86,9 +104,19 @@ class Budget:
         grant, reserve = self._compute_sizes()
         return 2 * self.get_unsent_cost() <= grant - reserve
 
+    def measure_suspension(self) -> None:
+        """Call this before `has_lease`."""
+        self._suspended_s = self.get_suspended_s()
+
+    def has_lease(self, now_s: float) -> bool:
+        return now_s < self._lease_ends_at_boot_s - self._suspended_s
+
+    def is_frame_reserved(self, frame_index: int) -> bool:
+        return not self._is_recorded or self.first_frame_index <= frame_index < self._frame_limit
+
     def compute_slack_s(self, now_s: float) -> float:
         """Return the least time for which a live camera can release without another grant. A recording has none."""
-        grant_s = self.unspent_grant / (self._fps * self.limits.cap)
+        grant_s = self.unspent_grant / (self._fps * self._cap)
         return 0.0 if self._is_recorded else max(0.0, min(grant_s, self.lease_ends_at_s - now_s))
 
     def follow_plan(self, frame_indexes: NDArray[np.int64]) -> None:
@@ -100,6 +128,7 @@ class Budget:
 
     def forfeit_grant(self) -> None:
         self.grant: Signed | None = None
+        self.has_grant = False
         self._lease_ends_at_boot_s = -math.inf
         self.granted_total = self.spent_total = self.unreserved_budget = 0
         self.frame_count = self.planned_frame_count = self._frame_limit = 0
@@ -137,16 +166,17 @@ class Budget:
         if received.granted_total < self.granted_total or not is_newer:
             return False
         self.grant, self.granted_total = response.grant, received.granted_total
+        self.has_grant = True
         return True
 
     def _compute_sizes(self) -> tuple[int, int]:
         """Return the cost to reserve ahead, and the reserve. A file renews with its frame limit, so both stay small."""
         age_s = 0.0 if self._is_recorded else self.initial_age_s + self.frame_count / self._fps
-        if self.grant is not None:
-            max_grant_s = _MAX_BUDGET_FRACTION * self.remaining_budget / (self._fps * self.limits.cap)
+        if self.has_grant:
+            max_grant_s = _MAX_BUDGET_FRACTION * self.remaining_budget / (self._fps * self._cap)
             if max_grant_s < MAX_GRANT_S:
                 age_s = max(0.0, min(age_s, (max_grant_s - FIRST_GRANT_S) / _GRANT_PER_AGE))
         reserve_s = min(_MAX_RESERVE_S, _FIRST_RESERVE_S + _RESERVE_PER_AGE * age_s)
         reserve_frame_count = max(_MIN_RESERVE_FRAME_COUNT, math.ceil(reserve_s * self._fps))
         grant_frame_count = max(reserve_frame_count + 1, math.floor(compute_grant_s(age_s) * self._fps))
-        return grant_frame_count * self.limits.cap, reserve_frame_count * self.limits.cap
+        return grant_frame_count * self._cap, reserve_frame_count * self._cap

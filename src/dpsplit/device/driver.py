@@ -183,8 +183,16 @@ class Driver:
 
     def handle_input(self, event: transitions.Input, min_time_s: float = 0.0) -> None:
         """Perform the actions of `event`. The timer only moves to earlier times, since an early expiry is harmless."""
-        now_s = time.monotonic()
-        for action in self.machine.handle_input(event, now_s if now_s > min_time_s else min_time_s):
+        self.perform_actions(event, max(time.monotonic(), min_time_s))
+        timer_s = self.machine.timer_s
+        if timer_s < self._timer_s:
+            if self._timer is not None:
+                self._timer.cancel()
+            self._timer_s = timer_s
+            self._timer = self._call_at(timer_s, self._expire_timer)
+
+    def perform_actions(self, event: transitions.Input, now_s: float) -> None:
+        for action in self.machine.handle_input(event, now_s):
             if type(action) is transitions.SendDatagram:
                 self._link.send_datagram(action)
             elif type(action) is transitions.DeliverResult:
@@ -197,12 +205,9 @@ class Driver:
                 self._follow_announcement(action)
             else:
                 self._link.perform_command(action)
-        timer_s = self.machine.timer_s
-        if timer_s < self._timer_s:
-            if self._timer is not None:
-                self._timer.cancel()
-            self._timer_s = timer_s
-            self._timer = self._call_at(timer_s, self._expire_timer)
+
+    def request_reservation(self) -> None:
+        self._account.request_reservation()
 
     def handle_message(self, message: object) -> None:
         match message:

@@ -8,6 +8,7 @@ import math
 from dpsplit.device.edge_session import HEARTBEAT_RETRY_S, EdgeSession, Window
 from dpsplit.device.edge_trial import State, Trial
 from dpsplit.device.transitions import Action, EndSearch, FindSession
+from dpsplit.flat_objects import FlatObject, declare_fields
 from dpsplit.protocol.datagrams import NO_EDGE_KEY, EdgeState
 
 # One lost datagram is no silence: at 15 frames/s, the next release's reply normally arrives within this time.
@@ -37,7 +38,14 @@ _MIN_AVOIDANCE_S = 15.0
 _MAX_AVOIDANCE_S = 600.0
 
 
-class MovePolicy:
+@declare_fields
+class MovePolicy(FlatObject):
+    _fault_expires_at_s: float
+    _max_late_count: int
+    _late_window_count: int
+    _unserved_window_count: int
+    _is_edge_overloaded: bool
+
     def __init__(self, actions: list[Action], rank: float) -> None:
         """`rank` is uniform in [0, 1) across devices. Those of a lower rank leave a late edge first."""
         self._actions = actions
@@ -47,9 +55,6 @@ class MovePolicy:
         self._max_late_count = _MIN_LATE_WINDOW_COUNT + int(
             rank * (_MAX_LATE_WINDOW_COUNT - _MIN_LATE_WINDOW_COUNT + 1)
         )
-        self._late_window_count = 0
-        self._unserved_window_count = 0
-        self._is_edge_overloaded = False
         self._target_key: int | None = None  # of the request to move that the device follows
         self._is_target_admitted = False  # the standby was opened for that request, so its edge has spare capacity
         self._hold_off_ends_s = dict.fromkeys(State, -math.inf)
@@ -57,6 +62,20 @@ class MovePolicy:
         self._moved_at_s = -math.inf  # at an edge's request
         self._move_interval_s = 0.0
         self._is_searching = False
+
+    @property
+    def is_idle(self) -> bool:
+        return self.trial is None and self._target_key is None and not self._is_searching
+
+    def has_no_cause(self, primary: EdgeSession, now_s: float) -> bool:
+        """Return True only if an idle policy would stay so."""
+        return (
+            primary.silent_since_s == math.inf
+            and primary.edge_state < EdgeState.SHEDDING
+            and now_s >= self._fault_expires_at_s
+            and self._unserved_window_count < _MIN_UNSERVED_WINDOW_COUNT
+            and self._late_window_count < self._max_late_count
+        )
 
     def change_primary(self, previous: EdgeSession | None, now_s: float) -> None:
         if self.trial and self.trial.state is State.ASKED:
@@ -119,6 +138,8 @@ class MovePolicy:
 
     def update_trial(self, primary: EdgeSession, standby: EdgeSession | None, now_s: float) -> Trial | None:
         """End a trial that has failed or lost its cause, and return the one that runs from now on."""
+        if self.is_idle and self.has_no_cause(primary, now_s):
+            return None
         trial = self.trial
         if trial:
             trial.score_probes(now_s)
@@ -144,7 +165,7 @@ class MovePolicy:
             or primary.edge_state == EdgeState.STOPPING
         ):
             return State.FAULTY
-        is_refusing = self._unserved_window_count >= _MIN_UNSERVED_WINDOW_COUNT and not primary.timely_count
+        is_refusing = self._unserved_window_count >= _MIN_UNSERVED_WINDOW_COUNT and not primary.window.timely_count
         if standby and is_refusing and now_s >= self._hold_off_ends_s[State.REFUSING]:
             return State.REFUSING
         if primary.edge_state == EdgeState.SHEDDING and self._target_key is None:

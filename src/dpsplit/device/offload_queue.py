@@ -67,8 +67,7 @@ class OffloadQueue:
         self._deliver_outcomes()
 
     def _send_slot(self, slot: PendingSlot, now_s: float) -> None:
-        slot.is_sent = True
-        slot.timer_s = slot.timeout_at_s
+        slot.mark_sent(now_s)
         self._sessions.send_release(slot, now_s)
 
     def _deliver_outcomes(self) -> None:

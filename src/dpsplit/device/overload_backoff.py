@@ -2,6 +2,8 @@
 
 import math
 
+from dpsplit.flat_objects import FlatObject, declare_fields
+
 _DECREASE_FACTOR = 0.7
 _MIN_FRACTION = 0.2
 # Refusals within this time count once, since one stall of the edge causes several.
@@ -13,18 +15,20 @@ MAX_RECOVERY_S = 1.25
 _INCREASE_PER_SQUARE_S = (1 - _MIN_FRACTION) / MAX_RECOVERY_S**2
 
 
-class OverloadBackoff:
+@declare_fields
+class OverloadBackoff(FlatObject):
     """The fraction of frames that is admitted falls by a factor, and rises with the square of the time since.
 
     It therefore stays near the edge's capacity during an overload, and still recovers soon after. It reads no frame.
     """
 
-    __slots__ = ("_credit", "_fraction_after_refusal", "_refused_at_s")
+    _fraction_after_refusal: float
+    _refused_at_s: float
+    _credit: float
 
     def __init__(self) -> None:
         self._fraction_after_refusal = _MAX_FRACTION
         self._refused_at_s = -math.inf
-        self._credit = 0.0
 
     def observe_refusal(self, time_s: float) -> None:
         if time_s < self._refused_at_s + _DECREASE_INTERVAL_S:
@@ -32,9 +36,12 @@ class OverloadBackoff:
         self._fraction_after_refusal = max(self._compute_fraction(time_s) * _DECREASE_FACTOR, _MIN_FRACTION)
         self._refused_at_s = time_s
 
+    def has_recovered(self, time_s: float) -> bool:
+        return time_s >= self._refused_at_s + MAX_RECOVERY_S
+
     def admit_frame(self, time_s: float) -> bool:
         """Return whether this frame passes. Admitted frames are evenly spaced."""
-        if time_s >= self._refused_at_s + MAX_RECOVERY_S:
+        if self.has_recovered(time_s):
             return True
         whole_count, self._credit = divmod(self._credit + self._compute_fraction(time_s), 1)
         return whole_count > 0

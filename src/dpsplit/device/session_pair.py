@@ -1,8 +1,7 @@
 """A device's primary and standby sessions: each release's transmissions, and the standby's takeover. No I/O.
 
 A release carries an epoch to one session only, so no two edges count it. Every transmission has the same payload.
-A healthy frame passes only through `send_release` and the first branch of `receive_reply`. The rest is in
-`run_timers`, which derives what is due from the present state, so that it may run early, late or twice.
+`run_timers` derives what is due from the present state, so that it may run early, late or twice.
 """
 
 import math
@@ -22,10 +21,9 @@ from dpsplit.device.transitions import (
     ReportStatement,
     SessionOpened,
 )
+from dpsplit.flat_objects import FlatObject, declare_fields
 from dpsplit.protocol.datagrams import (
     DEADLINE_MS,
-    REPLY_PREFIX_STRUCT,
-    REPLY_STRUCT,
     STANDBY_HEARTBEAT_INTERVAL_S,
     EdgeState,
     Kind,
@@ -55,46 +53,37 @@ _RELEASE_KIND = Kind.RELEASE.value
 _OK_STATUS = Status.OK.value
 _STOPPED_STATUS = Status.STOPPED.value
 _SHEDDING_STATE = EdgeState.SHEDDING.value
-_SUFFIX_SLICE = slice(REPLY_PREFIX_STRUCT.size, REPLY_STRUCT.size)
-_unpack_prefix = REPLY_PREFIX_STRUCT.unpack_from
 
 
-class SessionPair:
-    __slots__ = (
-        "_actions",
-        "_announcement",
-        "_budget",
-        "_check_at_s",
-        "_epoch",
-        "_hedge_credit",
-        "_overdue",
-        "_pending",
-        "_policy",
-        "_trial",
-        "backoff",
-        "is_stopped",
-        "primary",
-        "standby",
-        "timer_s",
-    )
+@declare_fields
+class SessionPair(FlatObject):
+    policy: MovePolicy
+    primary: EdgeSession | None
+    standby: EdgeSession | None
+    backoff: OverloadBackoff | None  # once the primary's edge has refused a release
+    is_stopped: bool
+    # As the primary's edge has announced them.
+    _latest_version: int
+    _invited_round: int
+    _hedge_credit: float
+    _check_at_s: float
+    timer_s: float  # when `run_timers` is next due
 
     def __init__(self, budget: Budget, actions: list[Action]) -> None:
         self._budget = budget
         self._actions = actions
-        self._policy = MovePolicy(actions, rank=random.random())
+        self.policy = MovePolicy(actions, rank=random.random())
         self._trial: Trial | None = None  # the policy's
-        self._announcement = FollowAnnouncement(0, 0)
-        self.primary: EdgeSession | None = None
-        self.standby: EdgeSession | None = None
+        self.primary = None
+        self.standby = None
+        self.backoff = None
         self._epoch = 0
         # The releases that their owner has not answered, in order: before the session's timeout, and after it.
-        self._pending: list[PendingSlot] = []
-        self._overdue: list[PendingSlot] = []
+        self.pending: list[PendingSlot] = []
+        self.overdue: list[PendingSlot] = []
         self._hedge_credit = _MAX_HEDGE_CREDIT
         self._check_at_s = math.inf
-        self.timer_s = math.inf  # when `run_timers` is next due
-        self.is_stopped = False
-        self.backoff: OverloadBackoff | None = None  # once the primary's edge has refused a release
+        self.timer_s = math.inf
 
     @property
     def state(self) -> State:
@@ -104,7 +93,7 @@ class SessionPair:
         session = EdgeSession(opened, self._budget, self._actions, now_s)
         if opened.is_standby:
             self.standby = session
-            self._policy.change_standby()
+            self.policy.change_standby()
             session.send_heartbeat(now_s)
         else:
             self._replace_primary(session, now_s)
@@ -117,7 +106,7 @@ class SessionPair:
             if self.standby:
                 self._promote_standby("it answers no datagram", now_s)
             else:
-                self._policy.change_primary(self.primary, now_s)
+                self.policy.change_primary(self.primary, now_s)
                 self.primary = None
                 self._trial = None
         self.run_timers(now_s)
@@ -125,13 +114,13 @@ class SessionPair:
     def leave_edge(self, fault: str, now_s: float) -> None:
         """Move as soon as another edge answers."""
         if self.primary:
-            self._policy.report_fault(fault, now_s)
+            self.policy.report_fault(fault, now_s)
             self.run_timers(now_s)
 
     def discard_releases(self) -> None:
         """Send none of the earlier releases again."""
-        self._pending.clear()
-        self._overdue.clear()
+        self.pending.clear()
+        self.overdue.clear()
 
     def present_grant(self, now_s: float) -> None:
         for session in filter(None, (self.primary, self.standby)):
@@ -140,67 +129,70 @@ class SessionPair:
 
     def send_release(self, slot: PendingSlot, now_s: float) -> None:
         """Without a session, the release waits for one until its deadline."""
-        self._pending.append(slot)
-        slot.sent_at_s = now_s
+        self.pending.append(slot)
         primary = self.primary
         if primary is None:
             return
         slot.owner = primary
-        slot.transmission_count = 1
-        slot.is_scored = now_s >= slot.deadline_s
-        primary.send_release(slot.header_prefix, slot.release, primary.epoch, slot.deadline_s, now_s)
-        overdue_at_s = now_s + primary.timeout_s
-        if overdue_at_s < self.timer_s:
-            self.timer_s = overdue_at_s
+        self.count_first_transmission(slot, primary, now_s)
+        primary.send_release(slot, primary.epoch, now_s)
         if self._trial:
             self._probe_with_release(self._trial, slot, now_s)
 
-    def receive_reply(self, number: int, plaintext: bytes, now_s: float) -> tuple[int, int] | None:
-        """Return a release's sequence and status, if the reply decides its outcome.
+    def count_first_transmission(self, slot: PendingSlot, primary: EdgeSession, now_s: float) -> None:
+        slot.transmission_count = 1
+        slot.is_scored = now_s >= slot.deadline_s
+        self.timer_s = min(self.timer_s, now_s + primary.timeout_s)
+
+    def receive_reply(self, number: int, header: ReplyHeader, now_s: float) -> bool:
+        """Return whether the reply decides a release's outcome.
 
         A refusal does not while another edge may serve the release.
         """
-        kind, sequence, status, edge_latency_ms = _unpack_prefix(plaintext)
         primary = self.primary
-        pending = self._pending
-        if pending and primary and primary.usual_suffix and kind == _RELEASE_KIND and status == _OK_STATUS:
-            slot = pending[0]
-            if (
-                slot.sequence == sequence
-                and slot.owner is primary
-                and number == primary.number
-                and now_s <= slot.deadline_s
-                and slot.transmission_count == 1
-                and plaintext[_SUFFIX_SLICE] == primary.usual_suffix
-            ):
-                del pending[0]
-                primary.record_response(slot.sent_at_s, edge_latency_ms, now_s)
-                primary.timely_count += 1
-                self._update_timer(primary)
-                return sequence, status
-        header = ReplyHeader._make(REPLY_STRUCT.unpack_from(plaintext))
-        is_decided = self._receive_header(number, header, now_s)
-        if primary and primary is self.primary and number == primary.number:
-            is_usual = status == _OK_STATUS and header.edge_state < _SHEDDING_STATE and not self._trial
-            is_usual = is_usual and not primary.unanswered_heartbeat_count and primary.silent_since_s == math.inf
-            primary.usual_suffix = plaintext[_SUFFIX_SLICE] if is_usual else None
-        return (sequence, status) if is_decided else None
-
-    def _receive_header(self, number: int, header: ReplyHeader, now_s: float) -> bool:
-        session = next((item for item in (self.primary, self.standby) if item and item.number == number), None)
+        session = primary if primary and primary.number == number else self.standby
+        if session and session.number != number:
+            session = None
         if session:
-            if header.statement_number > session.statement_number:
-                self._actions.append(ReportStatement(header.statement_number))
+            if not self.is_routine_header(session, header):
+                self._follow_header(session, header, now_s)
             session.receive_header(header, now_s)
-        if session and session is self.primary:
+        is_decided = self._settle_request(number, session, header, now_s)
+        if session and session is primary and primary is self.primary:
+            self.update_usual_state(primary, header, has_trial=self._trial is not None)
+        return is_decided
+
+    def is_routine_header(self, session: EdgeSession, header: ReplyHeader) -> bool:
+        """Return whether `header` serves a request, and announces nothing new."""
+        return (
+            header.status == _OK_STATUS
+            and header.edge_state < _SHEDDING_STATE
+            and header.statement_number == session.statement_number
+            and (session is not self.primary or not (self.is_stopped or self._is_new_announcement(header)))
+        )
+
+    def _is_new_announcement(self, header: ReplyHeader) -> bool:
+        return header.latest_version != self._latest_version or header.invited_round != self._invited_round
+
+    def update_usual_state(self, primary: EdgeSession, header: ReplyHeader, *, has_trial: bool) -> None:
+        is_served = header.status == _OK_STATUS and header.edge_state < _SHEDDING_STATE
+        is_answered = not primary.unanswered_heartbeat_count and primary.silent_since_s == math.inf
+        primary.is_usual = is_served and is_answered and not has_trial
+
+    def _follow_header(self, session: EdgeSession, header: ReplyHeader, now_s: float) -> None:
+        if header.statement_number > session.statement_number:
+            self._actions.append(ReportStatement(header.statement_number))
+        if session is self.primary:
             self.is_stopped = header.status == _STOPPED_STATUS
-            announcement = FollowAnnouncement(header.latest_version, header.invited_round)
-            if announcement != self._announcement:
-                self._announcement = announcement
-                self._actions.append(announcement)
+            if self._is_new_announcement(header):
+                self._latest_version = header.latest_version
+                self._invited_round = header.invited_round
+                self._actions.append(FollowAnnouncement(header.latest_version, header.invited_round))
             if header.status == Status.OVERLOADED:
                 self.backoff = self.backoff or OverloadBackoff()
                 self.backoff.observe_refusal(now_s)
+
+    def _settle_request(self, number: int, session: EdgeSession | None, header: ReplyHeader, now_s: float) -> bool:
         is_release = header.kind == _RELEASE_KIND
         if is_release and session and header.status == Status.UNVERIFIED_ADDRESS:
             slot = self._find_release(header.sequence)
@@ -212,7 +204,7 @@ class SessionPair:
             is_served = header.status in (_OK_STATUS, _STOPPED_STATUS)
             if session and session is self.standby:
                 trial.has_standby_answered = True
-                is_served = is_served and self._policy.accepts_edge_state(header.edge_state)
+                is_served = is_served and self.policy.accepts_edge_state(header.edge_state)
             trial.record_reply(Request(number, is_release, header.sequence), now_s, is_served=is_served)
         if trial or header.edge_state >= _SHEDDING_STATE:
             self.run_timers(now_s)
@@ -221,7 +213,7 @@ class SessionPair:
         return is_decided
 
     def _find_release(self, sequence: int) -> PendingSlot | None:
-        return next((slot for slot in (*self._pending, *self._overdue) if slot.sequence == sequence), None)
+        return next((slot for slot in (*self.pending, *self.overdue) if slot.sequence == sequence), None)
 
     def _settle_release(self, number: int, header: ReplyHeader, now_s: float) -> bool:
         is_served = header.status == _OK_STATUS
@@ -232,21 +224,8 @@ class SessionPair:
             if slot.hedge and slot.hedge.number == number and not is_served:
                 slot.hedge = None
             return is_served
-        (self._pending if slot in self._pending else self._overdue).remove(slot)
-        owner = slot.owner
-        if slot.is_retried:
-            owner.record_ambiguous_response(slot.sent_at_s, now_s)
-        else:
-            owner.record_response(slot.sent_at_s, header.edge_latency_ms, now_s)
-        if is_served and now_s > slot.deadline_s:
-            owner.window.late_count += 1
-            owner.window.failed_count -= slot.is_scored and owner.window.failed_count > 0
-        elif is_served:
-            owner.timely_count += 1
-        elif header.status in (Status.OVERLOADED, Status.DEADLINE):
-            owner.window.shed_count += 1
-        elif not slot.is_scored:
-            owner.window.failed_count += 1
+        (self.pending if slot in self.pending else self.overdue).remove(slot)
+        slot.owner.score_reply(slot, header, now_s)
         return is_served or slot.hedge is None
 
     def run_timers(self, now_s: float) -> None:
@@ -260,36 +239,49 @@ class SessionPair:
             self.close_session(silent_session.number, now_s)
             self._actions.append(CloseSession(silent_session.number))
             return
-        window = primary.end_window(now_s)
-        if window:
-            self._policy.observe_window(
-                window, is_silent=now_s > primary.answered_request_s + 2 * primary.timeout_s + _CHECK_INTERVAL_S
-            )
-            self._hedge_credit = min(self._hedge_credit + _HEDGE_FRACTION * window.timely_count, _MAX_HEDGE_CREDIT)
+        if self.score_window(primary, now_s):
             self._actions.append(ReportStatement(primary.statement_number))
-        trial = self._policy.update_trial(primary, self.standby, now_s)
+        trial = self.policy.update_trial(primary, self.standby, now_s)
         self._trial = trial
         if trial or primary.silent_since_s < math.inf:
-            primary.usual_suffix = None
-        if self.standby and self._policy.should_promote(primary, now_s):
-            self._promote_standby(self._policy.describe_departure(primary, now_s), now_s)
+            primary.is_usual = False
+        if self.standby and self.policy.should_promote(primary, now_s):
+            self._promote_standby(self.policy.describe_departure(primary, now_s), now_s)
             self.run_timers(now_s)
             return
         if trial and self.standby:
             self._advance_trial(trial, primary, self.standby, now_s)
-        if trial or not primary.is_overdue(now_s):  # the silence after one lost datagram needs no heartbeat
-            primary.send_due_heartbeat(now_s)
-        if self.standby:
-            self.standby.send_due_heartbeat(now_s)
-        self._check_at_s = now_s + (_TRIAL_CHECK_INTERVAL_S if trial else self._choose_check_interval_s(primary, now_s))
-        if primary.silent_since_s < math.inf and not trial:
-            self._check_at_s = min(self._check_at_s, primary.silent_since_s + max(primary.timeout_s, MIN_SILENCE_S))
+        # The silence after one lost datagram needs no heartbeat.
+        if (trial or not primary.is_overdue(now_s)) and primary.is_heartbeat_due(now_s):
+            primary.send_heartbeat(now_s)
+        if self.standby and self.standby.is_heartbeat_due(now_s):
+            self.standby.send_heartbeat(now_s)
+        if trial:
+            self._check_at_s = now_s + _TRIAL_CHECK_INTERVAL_S
+        else:
+            self.schedule_check(primary, now_s)
         self._update_timer(primary)
+
+    def score_window(self, primary: EdgeSession, now_s: float) -> bool:
+        """Return whether the primary's window has ended."""
+        window = primary.window
+        if not window.is_complete(now_s):
+            return False
+        is_silent = now_s > primary.answered_request_s + 2 * primary.timeout_s + _CHECK_INTERVAL_S
+        self.policy.observe_window(window, is_silent=is_silent)
+        self._hedge_credit = min(self._hedge_credit + _HEDGE_FRACTION * window.timely_count, _MAX_HEDGE_CREDIT)
+        primary.end_window(now_s)
+        return True
+
+    def schedule_check(self, primary: EdgeSession, now_s: float) -> None:
+        """Choose the time of the next check without a trial."""
+        silence_starts_at_s = primary.silent_since_s + max(primary.timeout_s, MIN_SILENCE_S)
+        self._check_at_s = min(now_s + self._choose_check_interval_s(primary, now_s), silence_starts_at_s)
 
     def _choose_check_interval_s(self, primary: EdgeSession, now_s: float) -> float:
         """While releases flow and the standby is idle, only the windows need a check."""
         standby = self.standby
-        if not primary.usual_suffix or now_s > primary.sent_at_s + _CHECK_INTERVAL_S / 2:
+        if not primary.is_usual or now_s > primary.sent_at_s + _CHECK_INTERVAL_S / 2:
             return _CHECK_INTERVAL_S
         if standby is None:
             return _STEADY_CHECK_INTERVAL_S
@@ -297,26 +289,28 @@ class SessionPair:
         return _STEADY_CHECK_INTERVAL_S if is_idle and standby.silent_since_s == math.inf else _CHECK_INTERVAL_S
 
     def _update_timer(self, primary: EdgeSession) -> None:
-        self.timer_s = self._check_at_s
-        if self._pending:
-            self.timer_s = min(self._check_at_s, self._pending[0].sent_at_s + primary.timeout_s)
+        self.set_timer(primary, self.pending[0].sent_at_s if self.pending else math.inf)
+
+    def set_timer(self, primary: EdgeSession, oldest_sent_at_s: float) -> None:
+        """Take the time of the oldest release that is neither answered nor overdue."""
+        self.timer_s = min(self._check_at_s, oldest_sent_at_s + primary.timeout_s)
 
     def _expire_releases(self, primary: EdgeSession, now_s: float) -> None:
         """Retry each overdue release that can still be on time. Keep the others for a late reply's round trip."""
-        while self._pending and now_s >= self._pending[0].sent_at_s + primary.timeout_s:
-            slot = self._pending.pop(0)
-            self._overdue.append(slot)
+        while self.pending and now_s >= self.pending[0].sent_at_s + primary.timeout_s:
+            slot = self.pending.pop(0)
+            self.overdue.append(slot)
             if slot.owner is primary:
                 if slot.sent_at_s > primary.answered_request_s:
                     primary.silent_since_s = min(primary.silent_since_s, slot.sent_at_s)
                 if slot.transmission_count == 1 and now_s + primary.round_trip_s < slot.deadline_s:
                     self._transmit_again(slot, primary, now_s)
-        for slot in self._overdue.copy():
+        for slot in self.overdue.copy():
             if slot.owner is primary and not slot.is_scored and now_s > slot.deadline_s:
                 slot.is_scored = True
                 primary.window.failed_count += 1
             if now_s > slot.sent_at_s + max(MAX_SILENCE_S, _MIN_TIMEOUT_COUNT * primary.timeout_s):
-                self._overdue.remove(slot)
+                self.overdue.remove(slot)
 
     def _find_silent_session(self, primary: EdgeSession, now_s: float) -> EdgeSession | None:
         for session in (self.standby, primary):
@@ -329,7 +323,7 @@ class SessionPair:
         return None
 
     def _advance_trial(self, trial: Trial, primary: EdgeSession, standby: EdgeSession, now_s: float) -> None:
-        if not self._policy.can_probe(standby, now_s):
+        if not self.policy.can_probe(standby, now_s):
             return
         if trial.state is State.SILENT:
             for slot in self._list_rescuable_releases(standby, now_s):
@@ -347,7 +341,7 @@ class SessionPair:
     def _probe_with_release(self, trial: Trial, slot: PendingSlot, now_s: float) -> None:
         primary = self.primary
         standby = self.standby
-        if primary is None or standby is None or not self._policy.can_probe(standby, now_s):
+        if primary is None or standby is None or not self.policy.can_probe(standby, now_s):
             return
         if trial.state is State.SILENT and not trial.has_standby_answered:
             if self._hedge_credit < 1:
@@ -370,7 +364,7 @@ class SessionPair:
         """Return the unanswered releases that `session` has not received, and could still serve on time."""
         return [
             slot
-            for slot in (*self._overdue, *self._pending)
+            for slot in (*self.overdue, *self.pending)
             if now_s + session.round_trip_s < slot.deadline_s and slot.transmission_count < MAX_TRANSMISSION_COUNT
             if not slot.is_hedged and slot.owner is not session
         ]
@@ -388,7 +382,7 @@ class SessionPair:
             slot.hedge = session
             slot.is_hedged = True
         epoch = session.epoch if slot.owner is session else 0
-        session.send_release(slot.header_prefix, slot.release, epoch, slot.deadline_s, now_s)
+        session.send_release(slot, epoch, now_s)
         return True
 
     def _promote_standby(self, fault: str | None, now_s: float) -> None:
@@ -399,7 +393,7 @@ class SessionPair:
         self._replace_primary(standby, now_s)
 
     def _replace_primary(self, session: EdgeSession, now_s: float) -> None:
-        self._policy.change_primary(self.primary, now_s)
+        self.policy.change_primary(self.primary, now_s)
         self.primary = session
         self.backoff = None
         self._trial = None

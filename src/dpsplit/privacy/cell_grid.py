@@ -5,8 +5,8 @@ is the width divided by the height. Each anchor (class, extent, aspect ratio) ha
 strides are proportional to its size.
 """
 
-import functools
-from typing import TypeAlias
+from collections.abc import Sequence
+from typing import Any, TypeAlias
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,6 +24,8 @@ _MIN_LOG_EXTENT = np.log(8)
 _RELATIVE_STRIDE, _MIN_STRIDE = 0.55, 4.0
 # The increments of a low-discrepancy sequence in four dimensions, in units of 2^-32.
 _DITHER_INCREMENTS = (1.1673039782614187 ** -np.arange(1.0, 5) * 2**32).astype(np.uint64)
+_DITHER_INTEGERS = tuple(_DITHER_INCREMENTS.tolist())
+_EXTENT_STEP, _ASPECT_STEP = SHAPE_STEPS.tolist()
 
 
 def compute_states(boxes: NDArray[np.floating]) -> States:
@@ -43,14 +45,36 @@ def compute_dither(sequence: int | NDArray[np.uint64]) -> NDArray[np.float64]:
     return fractions.astype(np.float64) * 2.0**-32
 
 
-@functools.lru_cache(maxsize=256)
-def _get_dither_values(sequence: int) -> tuple[float, ...]:
-    """The devices of one simulated process have similar sequence numbers, so they share the cache."""
-    return tuple(compute_dither(sequence).tolist())
+def compute_scalar_dither(sequence: int) -> tuple[float, float, float, float]:
+    """Return `compute_dither(sequence)`, without arrays."""
+    x, y, extent, aspect = _DITHER_INTEGERS
+    step = 2.0**-32
+    mask = 2**32 - 1
+    return (
+        (sequence * x & mask) * step,
+        (sequence * y & mask) * step,
+        (sequence * extent & mask) * step,
+        (sequence * aspect & mask) * step,
+    )
 
 
 def _clip(value: float, max_value: float) -> float:
     return (value if value < max_value else max_value) if value > 0 else 0
+
+
+def locate_cell(
+    state: Sequence[float], class_index: int, dither: Sequence[float], min_shapes: Any, anchor_rows: Any
+) -> int:
+    """Return the cell of one state. The last two arguments are the attributes of a `CellGrid`."""
+    extent_count, aspect_count = _SHAPE_COUNTS
+    class_index = int(_clip(class_index, len(min_shapes) - 1))
+    min_shape = min_shapes[class_index]
+    extent_index = int(_clip((state[2] - min_shape[0]) / _EXTENT_STEP + dither[2], extent_count - 1))
+    aspect_index = int(_clip((state[3] - min_shape[1]) / _ASPECT_STEP + dither[3], aspect_count - 1))
+    anchor = (class_index * extent_count + extent_index) * aspect_count + aspect_index
+    start_index, column_count, x_stride, y_stride = anchor_rows[anchor]
+    row = int(_clip(state[1], FRAME_HEIGHT) / y_stride + dither[1])
+    return int(start_index + row * column_count) + int(_clip(state[0], FRAME_WIDTH) / x_stride + dither[0])
 
 
 class CellGrid:
@@ -67,9 +91,9 @@ class CellGrid:
         self.position_counts = np.ceil(FRAME_SIZE / self.strides).astype(np.intp) + 1  # columns and rows
         cell_counts = self.position_counts.prod(1)
         self.start_indexes, self.cell_count = np.cumsum(cell_counts) - cell_counts, int(cell_counts.sum())
-        self._min_shapes: list[list[float]] = min_shapes.tolist()
+        self.min_shapes: list[list[float]] = min_shapes.tolist()
         columns = self.start_indexes, self.position_counts[:, 0], *self.strides.T
-        self._anchor_rows = list(zip(*(column.tolist() for column in columns), strict=True))
+        self.anchor_rows = list(zip(*(column.tolist() for column in columns), strict=True))
 
     def encode_states(self, states: States, class_indexes: NDArray[np.intp], sequence: int) -> NDArray[np.intp]:
         """Return the cell of each state. A state beyond the grid gets the nearest cell, and NaN the first one."""
@@ -77,18 +101,11 @@ class CellGrid:
 
     def list_cells(self, states: States, class_indexes: NDArray[np.intp], sequence: int) -> list[int]:
         """For the few objects of one frame, this loop takes a third of the time of NumPy's operations."""
-        x_dither, y_dither, extent_dither, aspect_dither = _get_dither_values(sequence)
-        (extent_step, aspect_step), (extent_count, aspect_count), cells = SHAPE_STEPS.tolist(), _SHAPE_COUNTS, []
-        for (x, y, log_extent, log_aspect), class_index in zip(states.tolist(), class_indexes.tolist(), strict=True):
-            class_index = int(_clip(class_index, self.class_count - 1))
-            min_extent, min_aspect = self._min_shapes[class_index]
-            extent_index = int(_clip((log_extent - min_extent) / extent_step + extent_dither, extent_count - 1))
-            aspect_index = int(_clip((log_aspect - min_aspect) / aspect_step + aspect_dither, aspect_count - 1))
-            anchor = (class_index * extent_count + extent_index) * aspect_count + aspect_index
-            start_index, column_count, x_stride, y_stride = self._anchor_rows[anchor]
-            row = int(_clip(y, FRAME_HEIGHT) / y_stride + y_dither)
-            cells.append(start_index + row * column_count + int(_clip(x, FRAME_WIDTH) / x_stride + x_dither))
-        return cells
+        dither = compute_scalar_dither(int(sequence))
+        return [
+            locate_cell(state, class_index, dither, self.min_shapes, self.anchor_rows)
+            for state, class_index in zip(states.tolist(), class_indexes.tolist(), strict=True)
+        ]
 
     def decode_cells(self, cell_indexes: NDArray[np.intp], sequence: int) -> tuple[States, NDArray[np.intp]]:
         """Return the state at the middle of each cell, and its anchor."""

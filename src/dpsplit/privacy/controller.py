@@ -6,7 +6,11 @@ accuracy alone: the cap, the token bucket and the grant are enforced on whatever
 
 import bisect
 import math
+from typing import Annotated
 
+import numpy as np
+
+from dpsplit.flat_objects import ArrayOf, FlatObject, declare_fields
 from dpsplit.privacy.layout import COVERED_STATUS, STATUS_INTERVAL
 from dpsplit.privacy.spending import SpendingLimits
 
@@ -18,18 +22,24 @@ _STANDBY_FRAME_COUNT = 150
 _STANDBY_CAP_DIVISOR, _IDLE_CAP_DIVISOR = 2, 4
 
 
-class NoiseController:
+@declare_fields
+class NoiseController(FlatObject):
     """Spends the cap while moving objects may be in view, half of it for a while after one, and else a quarter.
 
     The lowest level carries one object as well as the cap does. It forms no tracks in a crowd, which only the status
     cells then tell from an empty street.
     """
 
+    _levels: Annotated[tuple[int, ...], ArrayOf(np.int64)]
+    _alert_frame_count: int
+    _remaining_alert_count: int
+    _remaining_standby_count: int
+    _savings: int
+
     def __init__(self, limits: SpendingLimits) -> None:
         self._levels = limits.levels
         self._alert_frame_count = max(2 * STATUS_INTERVAL + 1, math.ceil(_ALERT_DURATION_S * limits.fps))
         self._remaining_alert_count = self._alert_frame_count
-        self._remaining_standby_count = self._savings = 0
 
     def observe_scores(self, *, object_score: float) -> None:
         """Take a reply's highest score of an object that does not stand still."""
@@ -39,8 +49,9 @@ class NoiseController:
 
     def observe_status(self, *, statuses: tuple[int, ...]) -> None:
         """Take the statuses of the device's own release, if its sequence number is a multiple of `STATUS_INTERVAL`."""
-        if any(0 < status < COVERED_STATUS for status in statuses):
-            self._remaining_alert_count = self._alert_frame_count
+        for status in statuses:
+            if 0 < status < COVERED_STATUS:
+                self._remaining_alert_count = self._alert_frame_count
 
     def choose_cost(self, *, max_cost: int, remaining_budget: int, remaining_frame_count: int) -> int:
         """Return a level of at most `max_cost`, or 0 if none fits.

@@ -62,6 +62,10 @@ class Level:
         """The power of two below which decoys are drawn, so that random bits give a uniform index."""
         return 1 << (self.cell_count - 1).bit_length()
 
+    @property
+    def draw_count_limits(self) -> tuple[bytes, ...]:
+        return tabulate_draw_counts(self.index_count, self.decoy_threshold)
+
     @functools.cached_property
     def index_mask(self) -> NDArray[np.uint32]:
         return np.array(self.index_count - 1, np.uint32)

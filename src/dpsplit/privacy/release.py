@@ -9,8 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.privacy.layout import STATUS_COUNT, ReleaseLayout
-from dpsplit.privacy.levels import COUNT_DRAW_BYTES, MAX_CELL_COUNT, Level, tabulate_draw_counts
-from dpsplit.privacy.randomness import draw_uniforms
+from dpsplit.privacy.levels import COUNT_DRAW_BYTES, MAX_CELL_COUNT, Level
 
 # `MAX_CELL_COUNT` cell indexes, of which the clip keeps the first ones. An index outside the grid is no cell.
 CleanCells: TypeAlias = NDArray[np.int32]
@@ -62,8 +61,8 @@ def sample_cells(clean_cells: CleanCells, level: Level) -> NDArray[np.uint32]:
     """
     clip_count = level.max_cell_count
     header = os.urandom(2 + COUNT_DRAW_BYTES)
-    is_dropped = 256 * header[0] + header[1] < level.dropout_threshold
-    draw_count = bisect.bisect(tabulate_draw_counts(level.index_count, level.decoy_threshold), header[2:])
+    is_dropped = int(256 * header[0] + header[1] < level.dropout_threshold)
+    draw_count = bisect.bisect(level.draw_count_limits, header[2:])
     indexes = np.frombuffer(os.urandom(4 * (draw_count + clip_count + 1)), _UINT32) & level.index_mask
     indexes[draw_count:-1] = (clean_cells, _NO_CELLS)[is_dropped][:clip_count]  # a negative one becomes 2^31 or more
     indexes[-1] = level.cell_count  # no cell, so that each cell has a successor
@@ -74,8 +73,13 @@ def sample_cells(clean_cells: CleanCells, level: Level) -> NDArray[np.uint32]:
     return distinct_cells
 
 
+def limit_cells(cell_indexes: NDArray[np.integer], level: Level) -> NDArray[np.integer]:
+    """About one release in 200 has more cells than slots, and keeps a random subset."""
+    if len(cell_indexes) <= level.slot_count:
+        return cell_indexes
+    ranks = np.frombuffer(os.urandom(4 * len(cell_indexes)), _UINT32).argsort()
+    return cell_indexes[ranks < level.slot_count]
+
+
 def encode_payload(cell_indexes: NDArray[np.integer], level: Level) -> bytes:
-    """Fill the level's slots. About one release in 200 has more cells than slots, and keeps a random subset."""
-    if len(cell_indexes) > level.slot_count:
-        cell_indexes = np.sort(cell_indexes[draw_uniforms(len(cell_indexes)).argsort()[: level.slot_count]])
-    return cell_indexes.astype(level.index_dtype).tobytes().ljust(level.payload_size_bytes, b"\xff")
+    return limit_cells(cell_indexes, level).astype(level.index_dtype).tobytes().ljust(level.payload_size_bytes, b"\xff")

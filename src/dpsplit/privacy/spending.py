@@ -4,6 +4,7 @@ import functools
 import math
 from dataclasses import dataclass
 
+from dpsplit.flat_objects import FlatObject, declare_fields
 from dpsplit.privacy.levels import LEVEL_COSTS
 
 
@@ -28,26 +29,35 @@ class SpendingLimits:
         return self.burst + self.rate_per_s * duration_s
 
 
-class TokenBucket:
+@declare_fields
+class TokenBucket(FlatObject):
     """Enforces `SpendingLimits` on the timestamps of the source, however fast its frames arrive.
 
     A new bucket is empty, so the limits hold across restarts without a disk or a wall clock. The exception is its first
     release at the lowest level, whose tokens accrue during the restart.
     """
 
+    _cap: int
+    _rate_per_s: int
+    _burst: int
+    _token_count: int
+    _timestamp_s: float  # of the latest frame
+
     def __init__(self, limits: SpendingLimits) -> None:
-        self._limits = limits
+        self._cap = limits.cap
+        self._rate_per_s = limits.rate_per_s
+        self._burst = limits.burst
         self._token_count = limits.levels[0]
-        self._timestamp_s: float | None = None
+        self._timestamp_s = -math.inf
 
     def add_frame(self, timestamp_s: float) -> int:
         """Add the tokens of the time since the latest frame, and return the largest cost that this frame may have."""
-        previous_s = timestamp_s if self._timestamp_s is None else self._timestamp_s
+        previous_s = timestamp_s if self._timestamp_s == -math.inf else self._timestamp_s
         if not math.isfinite(timestamp_s) or timestamp_s < previous_s:
             raise ValueError(f"timestamp_s must be finite and not decrease, got {timestamp_s} after {previous_s}")
         self._timestamp_s = timestamp_s
-        new_token_count = math.floor(self._limits.rate_per_s * (timestamp_s - previous_s))
-        self._token_count = min(self._limits.burst, self._token_count + new_token_count)
+        new_token_count = math.floor(self._rate_per_s * (timestamp_s - previous_s))
+        self._token_count = min(self._burst, self._token_count + new_token_count)
         return self._get_max_cost()
 
     def spend_tokens(self, cost: int) -> None:
@@ -56,4 +66,4 @@ class TokenBucket:
         self._token_count -= cost
 
     def _get_max_cost(self) -> int:
-        return min(self._token_count, self._limits.cap)
+        return min(self._token_count, self._cap)

@@ -120,20 +120,9 @@ def _build_layout(header_type: type) -> tuple[struct.Struct, np.dtype[np.void]]:
     return struct.Struct(f"<{codes}"), np.dtype([(name, f"<u{size}") for name, size in sizes.items()])
 
 
-def _split_layout(layout: struct.Struct, field_index: int) -> tuple[struct.Struct, struct.Struct]:
-    codes = layout.format.removeprefix("<")
-    return struct.Struct(f"<{codes[:field_index]}"), struct.Struct(f"<{codes[field_index:]}")
-
-
 ENVELOPE_STRUCT, ENVELOPE_DTYPE = _build_layout(Envelope)
 REQUEST_STRUCT, REQUEST_DTYPE = _build_layout(RequestHeader)
 REPLY_STRUCT, REPLY_DTYPE = _build_layout(ReplyHeader)
-# A request's header in two parts: what every transmission of a release repeats, and the rest.
-REQUEST_PREFIX_STRUCT, REQUEST_SUFFIX_STRUCT = _split_layout(
-    REQUEST_STRUCT, RequestHeader._fields.index("session_epoch")
-)
-# A reply's header in two parts: what answers the request, and the state of the session, which seldom changes.
-REPLY_PREFIX_STRUCT, _ = _split_layout(REPLY_STRUCT, ReplyHeader._fields.index("covered_total"))
 
 
 def get_digest_prefix(digest: bytes) -> int:

@@ -4,18 +4,23 @@ Dry runs before the fork let all devices share what a first use initialises.
 """
 
 import asyncio
+import contextlib
 import ctypes
 import gc
 import os
 import statistics
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import BinaryIO
 
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from dpsplit.aggregation.masking import SEALING_SUITE, SEED_SIZE_BYTES, sum_masks
 from dpsplit.audit.canary import find_canary
+from dpsplit.common import files
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.configuration.endpoints import LOOPBACK_HOST, AccountantEndpoint
 from dpsplit.detector.camera_detector import CameraDetector
@@ -105,6 +110,16 @@ def limit_threads() -> None:
             _c_library.mallopt(parameter, 2**25)
 
 
+@contextlib.contextmanager
+def _open_unshared_file(path: Path) -> Iterator[BinaryIO]:
+    """A simulated device's files are regular and have one writer, so 6 system calls replace about 30."""
+    temporary_path = files.get_temporary_path(path)
+    temporary_path.unlink(missing_ok=True)  # a crash may have left a link to a shared model
+    with temporary_path.open("wb", buffering=2**16) as file:
+        yield file
+    temporary_path.replace(path)
+
+
 def prepare_shared_process() -> None:
     """Call this in the event loop of a process of precomputed devices.
 
@@ -112,6 +127,7 @@ def prepare_shared_process() -> None:
     A killed process loses no write that way, and no guarantee depends on a device's disk.
     """
     os.fsync = lambda descriptor: None  # type: ignore[assignment]
+    files.open_file_atomically = _open_unshared_file  # type: ignore[assignment]
     gc.set_threshold(_COLLECTION_THRESHOLD)
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_SHARED_THREAD_COUNT))
 

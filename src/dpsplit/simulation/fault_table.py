@@ -7,11 +7,14 @@ import time
 from collections.abc import Sequence
 from pathlib import Path
 
+import numpy as np
+
 from dpsplit.protocol.identity import Role
 
 NO_TRIGGER = -1
 _HEADER_SIZE = 4
 _COLUMN_COUNT = 15 + len(Role)
+_LINK_FAULT_COLUMN = 13
 _VALUE_BYTES = 8
 # The simulated wall time while time 0 is not yet chosen. It is negative, so the coordinator opens no round.
 _TIME_BEFORE_START_S = -0.25
@@ -33,6 +36,7 @@ class FaultTable:
     def __init__(self, path: Path) -> None:
         with path.open("r+b") as file:
             self._values: memoryview[float] = memoryview(mmap.mmap(file.fileno(), 0)).cast("d")
+        self.values = np.asarray(self._values)
         self.header = _Header.from_buffer(self._values)
         columns = [self._values[_HEADER_SIZE + column :: _COLUMN_COUNT] for column in range(_COLUMN_COUNT)]
         self.partition_counts, self.drop_counts, self.clock_offsets_s, self.trigger_indexes = columns[:4]
@@ -42,7 +46,7 @@ class FaultTable:
         self.stall_counts = columns[10]
         self.extra_delays_s = columns[11]
         self.address_numbers = columns[12]  # rises with each change of a device's address
-        self.link_fault_counts = columns[13]  # while it is 0, no other column affects the row's datagrams
+        self.link_fault_counts = columns[_LINK_FAULT_COLUMN]  # of the faults that delay or drop datagrams
         self._role_indexes, *self._role_partition_counts = columns[14:]
 
     @classmethod
@@ -55,6 +59,10 @@ class FaultTable:
             table._role_indexes[row] = list(Role).index(role)
             table.trigger_indexes[row] = NO_TRIGGER
         return table
+
+    def locate_link_fault_count(self, row: int) -> int:
+        """Return the index of `link_fault_counts[row]` in `values`."""
+        return _HEADER_SIZE + _COLUMN_COUNT * row + _LINK_FAULT_COLUMN
 
     def get_time_s(self) -> float:
         """Return the scenario's time, which no fault affects."""

@@ -11,8 +11,8 @@ from dpsplit.configuration.rounds import RoundSettings
 from dpsplit.scenes.clips import Condition
 from dpsplit.simulation.scenario import Scenario
 
-# A denser process has fuller batches. At these limits, its frames use under half of a core.
-_MAX_PROCESS_FRAME_RATE = 1500
+# A denser process has fuller batches. At these limits, its frames use a sixth of a core.
+_MAX_PROCESS_FRAME_RATE = 6000
 _MAX_PROCESS_DEVICE_COUNT = 400
 # A district's precomputed devices form this many slices, of which a fault selects a fraction.
 _SLICE_COUNT = 10
@@ -37,7 +37,10 @@ class DevicePlan:
 
 @dataclass(frozen=True, slots=True)
 class DeviceProcessPlan:
-    """The devices of one process belong to one district, and are all precomputed or all full."""
+    """The devices of one process are all precomputed, or all full and of one district.
+
+    Precomputed ones are of many districts, so that neither a failed edge nor a slow host affects all of them.
+    """
 
     name: str
     devices: tuple[DevicePlan, ...]
@@ -53,10 +56,11 @@ def _deal_devices(plans: Sequence[DevicePlan], count: int) -> list[DeviceProcess
 def _count_processes(plans: Sequence[DevicePlan], scenario: Scenario) -> int:
     invited_fraction = min(1, RoundSettings().max_invited_count / scenario.fleet.device_count)
     upload_rate = invited_fraction * len(plans) / scenario.cluster.round_interval_s
+    district_count = len({plan.district for plan in plans})
     frame_rate = sum(plan.fps for plan in plans)
     return math.ceil(
         max(
-            min(upload_rate * _MIN_UPLOAD_INTERVAL_S, _SLICE_COUNT),
+            min(upload_rate * _MIN_UPLOAD_INTERVAL_S, _SLICE_COUNT * district_count),
             frame_rate / _MAX_PROCESS_FRAME_RATE,
             len(plans) / _MAX_PROCESS_DEVICE_COUNT,
         )
@@ -114,10 +118,10 @@ class Fleet:
         self.processes: list[DeviceProcessPlan] = []
         self._targets: dict[int, list[DeviceProcessPlan]] = collections.defaultdict(list)
         # Hosts get processes in turn, so this order gives each the same share of both kinds.
-        for (_, is_precomputed), district_groups in sorted(groups.items(), key=lambda item: item[0][1]):
+        for is_precomputed in (False, True):
             # Slices with the same faults share processes, unless they return at different times.
             merged_plans: dict[tuple[str, tuple[int, ...]], list[DevicePlan]] = collections.defaultdict(list)
-            for group in district_groups:
+            for group in itertools.chain(*(groups[key] for key in groups if key[1] == is_precomputed)):
                 fault_indexes = tuple(fault_indexes_by_group[group.name])
                 is_separate = not is_precomputed or any(scenario.faults[index].ramp_s for index in fault_indexes)
                 merged_plans[group.name if is_separate else "", fault_indexes] += group.devices

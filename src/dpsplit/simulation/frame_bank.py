@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from dpsplit.common.parallel import map_in_processes
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, Boxes, Clip, Pixels
+from dpsplit.flat_objects import FlatObject, declare_fields
 from dpsplit.scenes.clips import Condition, SceneSettings, derive_unseen_seed, render_clip
 
 
@@ -35,8 +36,12 @@ def _assign_clips(cameras: Sequence[CameraKind], clip_count: int) -> list[NDArra
     return assignments
 
 
-class BankCamera:
+@declare_fields
+class BankCamera(FlatObject):
     """An endless sequence of frames: one clip played forwards and backwards in turn, so that no object jumps."""
+
+    _period: int
+    _start_index: int
 
     def __init__(self, clip: Clip, clip_index: int, camera_index: int) -> None:
         """`camera_index` fixes the starting frame, so that the cameras of one clip are out of phase."""

@@ -52,7 +52,7 @@ _LEADER_POLL_INTERVAL_S = 0.2
 # fill the host and starve them (journal/other-districts-rate.md).
 _NICENESS_BY_ROLE = dict.fromkeys(SERVER_ROLES, 5) | {Role.EDGE: 0, Role.DEVICE: 0}
 _MAX_FRAMES_PER_CORE_S, _PRECOMPUTED_FRAME_WEIGHT = 50, 0.2
-_PRECOMPUTED_FRAME_TIME_S = 0.0002
+_PRECOMPUTED_FRAME_TIME_S = 0.00007  # with the servers' share
 
 
 def _count_cameras_per_core(devices: Sequence[DevicePlan]) -> float:

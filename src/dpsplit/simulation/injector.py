@@ -164,7 +164,6 @@ class Injector:
                 column[row] -= amount
                 self.table.link_fault_counts[row] -= 1
         elif fault.action is Action.CHANGE_ADDRESS:
-            self.table.link_fault_counts[row] += 1  # for good, since each channel follows at its next datagram
             self.table.address_numbers[row] += 1
             yield
             self.table.address_numbers[row] += fault.duration_s is not None

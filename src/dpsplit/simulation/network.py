@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import random
 import time
 from collections.abc import Awaitable, Callable, Mapping
 from typing import Protocol
@@ -17,8 +16,6 @@ from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import SessionTicket
 from dpsplit.protocol.method import Method
 from dpsplit.simulation.fault_table import FaultTable
-from dpsplit.simulation.scenario import NetworkSettings
-from dpsplit.simulation.trace import Trace
 from dpsplit.transport.datagram_channel import DatagramChannel
 from dpsplit.transport.network import Channel, Network
 from dpsplit.transport.rpc_client import KEEPALIVE_TIMEOUT_S
@@ -41,27 +38,17 @@ DrawRoundTrip = Callable[[float], float]
 
 
 class MovableChannel(Channel, Protocol):
+    @property
+    def address_number(self) -> int: ...
+
     def change_address(self, address_number: int) -> None:
         """Send from the process's address of this number, and receive nothing more on earlier ones."""
 
+    def send_early(self, plaintext: bytes, due_at_s: float) -> None:
+        """Send now, and delay the reply as if the request had left at `due_at_s`."""
+
 
 OpenChannel = Callable[[str, SessionTicket, Callable[[bytes], None], Callable[[], None]], MovableChannel]
-
-
-def build_uniform_link(settings: NetworkSettings) -> DrawRoundTrip:
-    round_trip_s = settings.round_trip_ms / 1000
-    jitter_s = settings.jitter_ms / 1000
-    return lambda now_s: round_trip_s + jitter_s * random.random()
-
-
-def build_traced_link(trace: Trace, offset_s: float, table: FaultTable) -> DrawRoundTrip:
-    """The replay starts at time 0, and the link has the trace's median until then."""
-
-    def get_round_trip_s(now_s: float) -> float:
-        time_s = now_s - table.header.start_monotonic_s
-        return trace.get_round_trip_s(offset_s + time_s) if time_s >= 0 else trace.median_round_trip_s
-
-    return get_round_trip_s
 
 
 async def wait_until_linked(table: FaultTable, row: int, peer_row: int) -> None:
@@ -71,8 +58,14 @@ async def wait_until_linked(table: FaultTable, row: int, peer_row: int) -> None:
 
 
 class _MovableDatagramChannel(DatagramChannel):
+    address_number = 0
+
+    def send_early(self, plaintext: bytes, due_at_s: float) -> None:
+        raise NotImplementedError("a full device's network has no `max_advance_s`")
+
     def change_address(self, address_number: int) -> None:
         """A new source port is what an edge sees when a carrier's NAT gives the device another address."""
+        self.address_number = address_number
         old_sockets = self._sockets
         for old_socket in old_sockets:
             self._connect_socket(*old_socket.getpeername()[:2])
@@ -83,6 +76,7 @@ class SimulatedNetwork(Network):
     """The network of the process in `row`. Only a device has a `draw_round_trip_s`.
 
     A request waits for the whole round trip before it leaves, which costs one timer and looks the same to the client.
+    A datagram whose round trip is below `max_advance_s` leaves at once, and the inner channel holds its reply.
     """
 
     def __init__(
@@ -93,7 +87,12 @@ class SimulatedNetwork(Network):
         draw_round_trip_s: DrawRoundTrip | None,
         call_at: CallAt | None = None,
         open_inner_channel: OpenChannel = _MovableDatagramChannel,
+        *,
+        max_advance_s: float = -math.inf,
+        get_time_s: Callable[[], float] = time.monotonic,
     ) -> None:
+        self.max_advance_s = max_advance_s
+        self.get_time_s = get_time_s  # of the datagrams
         self.table = table
         self.row = row
         self.draw_round_trip_s = draw_round_trip_s or (lambda now_s: 0.0)
@@ -136,7 +135,7 @@ class SimulatedNetwork(Network):
         on_broken: Callable[[], None],
     ) -> Channel:
         call_at: CallAt = self._call_at or asyncio.get_running_loop().call_at
-        channel = _SimulatedChannel(self, self._server_rows[endpoint.name], call_at, on_message)
+        channel = SimulatedChannel(self, self._server_rows[endpoint.name], call_at, on_message)
         channel.inner_channel = self._open_inner_channel(endpoint.host, ticket, channel.deliver_message, on_broken)
         return channel
 
@@ -201,7 +200,7 @@ class SimulatedNetwork(Network):
 class _DelayedDatagram(Struct, gc=False):
     """One small object, where `functools.partial` takes four. All are out of the cache when the delay ends."""
 
-    channel: "_SimulatedChannel"
+    channel: "SimulatedChannel"
     plaintext: bytes
     address_number: int
 
@@ -209,55 +208,45 @@ class _DelayedDatagram(Struct, gc=False):
         self.channel.transmit_message(self.plaintext, self.address_number)
 
 
-class _SimulatedChannel:
-    """Each datagram reads two cells of the fault table, and the others only while one of its ends has a link fault."""
+class SimulatedChannel:
+    """Each datagram reads three cells of the fault table, and the others only while one of its ends has a fault."""
 
-    __slots__ = (
-        "_address_number",
-        "_call_at",
-        "_draw_round_trip_s",
-        "_fault_counts",
-        "_network",
-        "_on_message",
-        "_row",
-        "_server_row",
-        "inner_channel",
-    )
+    __slots__ = ("_call_at", "_network", "_on_message", "inner_channel", "server_row")
     inner_channel: MovableChannel
 
     def __init__(
         self, network: SimulatedNetwork, server_row: int, call_at: CallAt, on_message: Callable[[bytes], None]
     ) -> None:
         self._network = network
-        self._row = network.row
-        self._server_row = server_row
-        self._fault_counts = network.table.link_fault_counts
-        self._draw_round_trip_s = network.draw_round_trip_s
+        self.server_row = server_row
         self._call_at = call_at
         self._on_message = on_message
-        self._address_number = 0
 
     def send_message(self, plaintext: bytes) -> None:
-        now_s = time.monotonic()
-        delay_s = self._draw_round_trip_s(now_s)
-        if self._fault_counts[self._row] or self._fault_counts[self._server_row]:
-            network = self._network
-            self._follow_address()
-            delay_s += network.sum_faults(network.table.extra_delays_s, self._server_row)
+        network = self._network
+        now_s = network.get_time_s()
+        delay_s = network.draw_round_trip_s(now_s)
+        self._follow_address()
+        if self._has_fault():
+            delay_s += network.sum_faults(network.table.extra_delays_s, self.server_row)
             delay_s += network.queue_bytes(
-                self._server_row, len(plaintext), is_request=True, max_delay_s=_MAX_DATAGRAM_QUEUE_S
+                self.server_row, len(plaintext), is_request=True, max_delay_s=_MAX_DATAGRAM_QUEUE_S
             )
+        elif delay_s <= network.max_advance_s:
+            self.inner_channel.send_early(plaintext, now_s + delay_s)
+            return
+        address_number = self.inner_channel.address_number
         if not delay_s:
-            self.transmit_message(plaintext, self._address_number)
+            self.transmit_message(plaintext, address_number)
         elif delay_s < math.inf:
-            self._call_at(now_s + delay_s, _DelayedDatagram(self, plaintext, self._address_number))
+            self._call_at(now_s + delay_s, _DelayedDatagram(self, plaintext, address_number))
 
     def deliver_message(self, plaintext: bytes) -> None:
-        if self._fault_counts[self._row] or self._fault_counts[self._server_row]:
-            network = self._network
-            if self._follow_address() or network.is_datagram_lost(self._server_row, network.table.drop_counts):
-                return
-        self._on_message(plaintext)
+        network = self._network
+        if self._follow_address():
+            return
+        if not (self._has_fault() and network.is_datagram_lost(self.server_row, network.table.drop_counts)):
+            self._on_message(plaintext)
 
     def close(self) -> None:
         """What the device has sent is on its way, although the simulation still holds it."""
@@ -265,24 +254,27 @@ class _SimulatedChannel:
         self._call_at(time.monotonic() + _MAX_DATAGRAM_QUEUE_S, self.inner_channel.close)
 
     def transmit_message(self, plaintext: bytes, address_number: int) -> None:
-        if self._fault_counts[self._row] or self._fault_counts[self._server_row]:
+        self._follow_address()
+        if address_number != self.inner_channel.address_number:  # its reply would go to the earlier address
+            return
+        if self._has_fault():
             network = self._network
-            self._follow_address()
-            if address_number != self._address_number:  # its reply would go to the earlier address
+            if network.is_datagram_lost(self.server_row, network.table.request_drop_counts):
                 return
-            if network.is_datagram_lost(self._server_row, network.table.request_drop_counts):
-                return
-            if network.sum_faults(network.table.stall_counts, self._server_row):
+            if network.sum_faults(network.table.stall_counts, self.server_row):
                 retry = _DelayedDatagram(self, plaintext, address_number)
                 self._call_at(time.monotonic() + _STALL_POLL_INTERVAL_S, retry)
                 return
         self.inner_channel.send_message(plaintext)
 
+    def _has_fault(self) -> bool:
+        counts = self._network.table.link_fault_counts
+        return bool(counts[self._network.row] or counts[self.server_row])
+
     def _follow_address(self) -> bool:
         """Return whether the device's address has changed since the last call."""
-        address_number = int(self._network.table.address_numbers[self._row])
-        if address_number == self._address_number:
+        address_number = int(self._network.table.address_numbers[self._network.row])
+        if address_number == self.inner_channel.address_number:
             return False
-        self._address_number = address_number
         self.inner_channel.change_address(address_number)
         return True

@@ -34,19 +34,21 @@ from dpsplit.privacy.emission import EmittedObjects
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation import device_memory
 from dpsplit.simulation.approver import run_approver
-from dpsplit.simulation.batch_scanner import BatchScanner, find_suspects
+from dpsplit.simulation.canary_filter import is_suspect_message
 from dpsplit.simulation.fault_table import NO_TRIGGER, FaultTable
 from dpsplit.simulation.fleet import DevicePlan, Fleet
 from dpsplit.simulation.frame_bank import CameraKind, build_frame_bank
 from dpsplit.simulation.history import INELIGIBLE_REASONS
 from dpsplit.simulation.layout import Layout, assign_rows
-from dpsplit.simulation.network import DrawRoundTrip, SimulatedNetwork, build_traced_link, build_uniform_link
+from dpsplit.simulation.link_delay import LinkDelay
+from dpsplit.simulation.link_runner import LinkRunner, choose_max_lag_s, compile_kernels
+from dpsplit.simulation.network import SimulatedNetwork
 from dpsplit.simulation.peer_relay import relay_peer_traffic
-from dpsplit.simulation.precomputed import observe_clip
-from dpsplit.simulation.precomputed_devices import PrecomputedDevice, SlotSchedule
+from dpsplit.simulation.precomputed import ClipDraws, LayoutTable, observe_clip
+from dpsplit.simulation.precomputed_devices import EventClock, PrecomputedDevice
 from dpsplit.simulation.recorder import Recorder
 from dpsplit.simulation.scenario import Action, Scenario
-from dpsplit.simulation.shared_socket import SharedSocket, compile_kernels
+from dpsplit.simulation.shared_socket import MAX_ADVANCE_S, SharedSocket
 from dpsplit.simulation.simulated_camera import LoadShedder, SimulatedCamera, get_scene_index
 from dpsplit.simulation.timer_wheel import MIN_RESOLUTION_S, TimerWheel
 from dpsplit.simulation.trace import load_saved_trace
@@ -59,9 +61,13 @@ DEVICES_PREPARED = "devices_prepared"
 START_POLL_INTERVAL_S = 0.5
 # A clip takes 22 MB. Its count does not depend on the machine, so that the seed alone fixes the scenes.
 _DEVICES_PER_CLIP, _MAX_CLIP_COUNT = 16, 64
-_PRECOMPUTED_RESOLUTION_S = 0.004  # of the timers, and so the interval of the batches
+# The interval of a process's batches is this fraction of the shortest round trip, which absorbs it, within limits.
+_BATCH_ROUND_TRIP_FRACTION = 1 / 4
+_MIN_BATCH_INTERVAL_S = 0.004
+_MAX_BATCH_INTERVAL_S = 0.008
+_MAX_HELD_REPLY_S = 0.5  # a process has room for the replies of this time
 # At a low frame rate, wake-ups cost more than frames, so all processes share a coarse grid if no link has a delay.
-_SPARSE_RESOLUTION_S, _MAX_SPARSE_FRAME_RATE = 0.02, 500
+_SPARSE_BATCH_INTERVAL_S, _MAX_SPARSE_FRAME_RATE = 0.02, 500
 # With more devices between their start and their first session, a process that is short of CPU reads all their
 # replies too late, and none gets online. A device that takes longer than the timeout no longer holds back another.
 _MAX_STARTING_COUNT = 32
@@ -104,7 +110,6 @@ class SimulationProgram:
         self._devices_by_id = {plan.device_id: plan for plan in fleet.devices}
         self._table = FaultTable(self._layout.table_path)
         self._trace = load_saved_trace(self._layout.history_directory)
-        self._uniform_link = build_uniform_link(self._scenario.network)
         self._rows = assign_rows(self._configuration, fleet)
         self._server_rows = {name: row for (role, name), row in self._rows.items() if role is not Role.DEVICE}
         for role in roles.SERVER_ROLES:
@@ -125,7 +130,8 @@ class SimulationProgram:
             device_memory.warm_procedure_calls(self._configuration)
             if self._clip_draws:
                 compile_kernels()
-                find_suspects([b"", b""])
+                is_suspect_message(b"")
+                self._layout_table = LayoutTable(load_initial_model(self._configuration.model.path).spec.layout)
             self._model_directory = self._layout.deployment_directory / "shared-models"
             self._trainer_pool = TrainerPool(self._read_frame, self._model_directory)
 
@@ -152,7 +158,7 @@ class SimulationProgram:
         run_devices = self._run_precomputed_devices if plans[0].is_precomputed else self._run_full_devices
         await run_devices(plans, row, notify)
 
-    def _observe_clips(self) -> dict[int, list[EmittedObjects]]:
+    def _observe_clips(self) -> dict[int, ClipDraws]:
         """Return the pixel work of each clip that a precomputed device uses, by clip index."""
 
         def observe_device_clip(index: int) -> list[EmittedObjects]:
@@ -163,7 +169,8 @@ class SimulationProgram:
         device_indexes = {
             self._scenes[plan.index].clip_index: plan.index for plan in self._plans if plan.is_precomputed
         }
-        return dict(zip(device_indexes, map_in_processes(observe_device_clip, [*device_indexes.values()]), strict=True))
+        draws = map_in_processes(observe_device_clip, [*device_indexes.values()])
+        return dict(zip(device_indexes, map(ClipDraws, draws), strict=True))
 
     def _read_frame(self, device_index: int, frame_index: int) -> Pixels:
         plan = self._plans[device_index]
@@ -200,10 +207,11 @@ class SimulationProgram:
             on_event if needs_events else recorder.record_event,
         )
 
-    def _build_link(self, plan: DevicePlan) -> DrawRoundTrip:
-        if self._trace is None or plan.trace_position is None:
-            return self._uniform_link
-        return build_traced_link(self._trace, plan.trace_position * self._trace.duration_s, self._table)
+    def _build_link_delay(self, plan: DevicePlan) -> LinkDelay:
+        delay = LinkDelay(self._scenario.network)
+        if self._trace is not None and plan.trace_position is not None:
+            delay.replay_trace(self._trace, plan.trace_position * self._trace.duration_s, self._table)
+        return delay
 
     async def _run_server(self, runtime: Runtime) -> None:
         coroutines, endpoint = [roles.run_server(runtime)], runtime.endpoint
@@ -220,7 +228,7 @@ class SimulationProgram:
         def create_device(plan: DevicePlan) -> tuple[_RunningDevice, SimulatedCamera]:
             recorder = Recorder(self._layout.history_directory, Role.DEVICE, plan.device_id)
             network = recorder.wrap_network(
-                SimulatedNetwork(self._table, row, self._server_rows, self._build_link(plan))
+                SimulatedNetwork(self._table, row, self._server_rows, self._build_link_delay(plan).draw_round_trip_s)
             )
             runtime = self._build_runtime(Role.DEVICE, plan.device_id, row, network, recorder, notify)
 
@@ -258,30 +266,45 @@ class SimulationProgram:
     async def _run_precomputed_devices(
         self, plans: Sequence[DevicePlan], row: int, notify: Callable[..., None]
     ) -> None:
-        if self._has_sparse_frames:
-            timers = TimerWheel(_SPARSE_RESOLUTION_S, offset_s=0)
-        else:  # a random offset keeps the processes of a busy host from waking together
-            timers = TimerWheel(_PRECOMPUTED_RESOLUTION_S, offset_s=random.uniform(0, _PRECOMPUTED_RESOLUTION_S))
         device_memory.prepare_shared_process()
-        shared_socket = SharedSocket()
-        # All devices share these bound methods, which then stay in the cache.
-        scan_datagram = BatchScanner().add_message
-        call_at = timers.call_at
+        # It delays the datagrams of links with a fault, or with a long round trip.
+        timers = TimerWheel(MIN_RESOLUTION_S)
+        shared_socket = SharedSocket(math.ceil(len(plans) * (2 + plans[0].fps * _MAX_HELD_REPLY_S)))
+        clock = EventClock()
         count_result = self._build_result_counter(row)
         camera = Camera(view=CameraView(fps=plans[0].fps, warp_secret=b"unused"))
         update_source = UpdateSource(self._graphs, None, camera.view.letterbox)
         devices = []
-        for plan in plans:
-            recorder = Recorder(self._layout.history_directory, Role.DEVICE, plan.device_id, is_precomputed=True)
-            network = SimulatedNetwork(
-                self._table, row, self._server_rows, self._build_link(plan), call_at, shared_socket.open_channel
+        for index, plan in enumerate(plans):
+            recorder = Recorder(
+                self._layout.history_directory,
+                Role.DEVICE,
+                plan.device_id,
+                is_precomputed=True,
+                get_time_s=clock.get_time_s,
             )
-            recording_network = recorder.wrap_network(network, scan_datagram)
+            delay = self._build_link_delay(plan)
+            network = SimulatedNetwork(
+                self._table,
+                row,
+                self._server_rows,
+                delay.draw_round_trip_s,
+                timers.call_at,
+                functools.partial(shared_socket.open_channel, index),
+                max_advance_s=MAX_ADVANCE_S,
+                get_time_s=clock.get_time_s,
+            )
+            recording_network = recorder.wrap_network(network, is_suspect_message)
             scene = self._scenes[plan.index]
             device = PrecomputedDevice(
                 plan,
                 self._build_runtime(Role.DEVICE, plan.device_id, row, recording_network, recorder, notify),
                 recorder,
+                index=index,
+                network=recording_network,
+                delay=delay,
+                table=self._table,
+                clock=clock,
                 camera=camera,
                 home_edge=self._configuration.edges[plan.district].name,
                 scene=scene,
@@ -290,13 +313,19 @@ class SimulationProgram:
                 update_source=update_source,
                 run_update=functools.partial(self._trainer_pool.compute_update, plan.index, scene.clip_index),
                 model_directory=self._model_directory,
-                call_at=call_at,
                 count_result=count_result,
             )
             devices.append(device)
-        schedule = SlotSchedule(devices, call_at, max_delay_s=self._shedder.max_delay_s)
+        max_lag_s = choose_max_lag_s(self._scenario.network, len(plans) * plans[0].fps)
+        runner = LinkRunner(
+            devices, shared_socket, clock, layout=self._layout_table, table=self._table, row=row, max_lag_s=max_lag_s
+        )
+        interval_s = _BATCH_ROUND_TRIP_FRACTION * self._scenario.network.round_trip_ms / 1000
+        interval_s = min(max(interval_s, _MIN_BATCH_INTERVAL_S), _MAX_BATCH_INTERVAL_S)
+        # A random offset keeps the processes of a busy host from waking together.
+        schedule = (_SPARSE_BATCH_INTERVAL_S, 0) if self._has_sparse_frames else (interval_s, random.random())
         running_devices = [_RunningDevice(each.runtime, each.recorder, each.driver, each.run) for each in devices]
-        await self._run_devices(running_devices, [schedule.run_slots], notify)
+        await self._run_devices(running_devices, [runner.run_slots], notify, [lambda: runner.run_batches(*schedule)])
 
     def _build_result_counter(self, row: int) -> Callable[[Reason | None], None]:
         counts = {None: self._table.offloaded_counts} | {
@@ -310,7 +339,11 @@ class SimulationProgram:
         return count_result
 
     async def _run_devices(
-        self, devices: Sequence[_RunningDevice], sources: Sequence[_RunSource], notify: Callable[..., None]
+        self,
+        devices: Sequence[_RunningDevice],
+        sources: Sequence[_RunSource],
+        notify: Callable[..., None],
+        services: Sequence[Callable[[], Coroutine[Any, Any, None]]] = (),
     ) -> None:
         """All devices of a host start together, once each has done the work that needs no server."""
         header = self._table.header
@@ -345,7 +378,7 @@ class SimulationProgram:
             notify(DEVICES_PREPARED)
             while not header.may_devices_start:  # noqa: ASYNC110
                 await asyncio.sleep(START_POLL_INTERVAL_S)
-            await run_concurrently(*map(run_device, devices), capture_frames())
+            await run_concurrently(*map(run_device, devices), capture_frames(), *(run() for run in services))
         for device in devices:
             device.recorder.close()
         await asyncio.gather(*(device.runtime.client.close() for device in devices))

@@ -19,6 +19,16 @@ class RunClosed(Event, frozen=True):
     """The process stopped cleanly. Every captured frame has had its result."""
 
 
+class LagMeasured(Event, frozen=True):
+    """How late a process of precomputed devices has run since its start. Its first device records this."""
+
+    request_count: int
+    delayed_request_count: int  # which left after their simulated round trip had passed
+    total_delay_s: float  # of those requests, beyond the round trip
+    max_batch_interval_s: float
+    interpreted_frame_count: int
+
+
 class ReasonNamed(Event, frozen=True):
     """The n-th of these names the value n of a result record's `reason`."""
 

@@ -16,10 +16,9 @@ from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.protocol.datagrams import get_digest_prefix
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation import recorded_events
-from dpsplit.simulation.batch_scanner import ScanDatagram, scan_at_once
 from dpsplit.simulation.history import list_process_runs, read_udp_drop_count
 from dpsplit.simulation.history_events import EventWriter
-from dpsplit.simulation.history_frames import FrameWriter, RecordKind, build_packer, compute_body_digest
+from dpsplit.simulation.history_frames import FrameWriter, ReleaseCounter
 from dpsplit.simulation.masked_values import compute_checksum, get_high_bytes
 from dpsplit.simulation.recorder_network import RecordingNetwork
 from dpsplit.transport.network import Network
@@ -33,22 +32,26 @@ MAX_CONTROLLER_EVENT_COUNT = 4096
 _MAX_PENDING_LABEL_COUNT = 64
 _CONTROLLER_EVENT_TYPES = frozenset((CostChosen, ScoresObserved, StatusObserved))
 
-_CAPTURE = RecordKind.CAPTURE.value
-_RELEASE = RecordKind.RELEASE.value
-_RESULT = RecordKind.RESULT.value
-_pack_capture = build_packer("time_s value frame_index kind")
-_pack_skip = build_packer("time_s frame_index size kind")
-_pack_release = build_packer("time_s value body_digest model_prefix spend frame_index sequence cost size version kind")
-_pack_result = build_packer("time_s value body_digest model_prefix frame_index sequence version reason status kind")
-
 
 class Recorder:
     """Writes one run of one role instance. Create it after fork. Nothing that it has recorded is lost to SIGKILL."""
 
-    _frame_writer: FrameWriter  # only a device has one
+    frame_writer: FrameWriter  # only a device has one
 
-    def __init__(self, history_directory: Path, role: Role, name: str, *, is_precomputed: bool = False) -> None:
-        """A precomputed device runs no model, so it records no details and no samples of accuracy."""
+    def __init__(
+        self,
+        history_directory: Path,
+        role: Role,
+        name: str,
+        *,
+        is_precomputed: bool = False,
+        get_time_s: Callable[[], float] | None = None,
+    ) -> None:
+        """A precomputed device runs no model, so it records no details and no samples of accuracy.
+
+        `get_time_s` is the clock of the frame path, by default the monotonic one.
+        """
+        self._get_time_s = get_time_s or time.monotonic
         role_directory = history_directory / role.value
         role_directory.mkdir(parents=True, exist_ok=True)
         (marker_directory := history_directory / "detailed").mkdir(exist_ok=True)
@@ -64,22 +67,24 @@ class Recorder:
         self._event_writer = EventWriter(path)
         self._is_device = role is Role.DEVICE
         if self._is_device:
-            self._frame_writer = FrameWriter(path.with_suffix(".frames"))
+            self.frame_writer = FrameWriter(path.with_suffix(".frames"))
         self._reason_indexes: dict[Reason | None, int] = {}
         self._labels_by_frame_index: dict[int, tuple[Boxes | None, Boxes | None, bool]] = {}
-        self._release_count = self._controller_event_count = 0
-        self._model_digest = b""
-        self._model_prefix = 0
+        self._controller_event_count = 0
+        self.release_counter = ReleaseCounter()
+        self.release_counter.sample_interval = RELEASE_SAMPLE_INTERVAL
+        if is_precomputed:  # the devices of a process must not all be sampled in one frame interval
+            self.release_counter.sample_phase = random.randrange(RELEASE_SAMPLE_INTERVAL)
         self._latest_frame: Frame | None = None
         self.get_candidates: Callable[[int], Boxes | None] = lambda frame_index: None
         self._network: RecordingNetwork | None = None
         self._append_event(recorded_events.RunStarted(read_udp_drop_count() if role == Role.EDGE else None))
 
-    def wrap_network(self, network: Network, scan_datagram: ScanDatagram = scan_at_once) -> Network:
+    def wrap_network(self, network: Network, is_suspect: Callable[[bytes], bool] | None = None) -> RecordingNetwork:
         """Return the network to give to the role. Injected delays and losses belong in `network`."""
-        frame_writer = self._frame_writer if self._is_device else None
+        frame_writer = self.frame_writer if self._is_device else None
         self._network = RecordingNetwork(
-            network, self._append_event, frame_writer, self._scanned_directory, scan_datagram
+            network, self._append_event, frame_writer, self._scanned_directory, self._get_time_s, is_suspect
         )
         self._network.keeps_replies = self._is_detailed
         return self._network
@@ -102,19 +107,12 @@ class Recorder:
     def record_capture(self, frame: Frame, ignore_regions: Boxes | None = None) -> None:
         """`ignore_regions` are those of the frame's clip. Without them, the report understates accuracy."""
         self._latest_frame = frame
-        self.append_capture(frame.index, frame.captured_at_s)
+        self.frame_writer.append_capture(self._get_time_s(), frame.index, frame.captured_at_s)
         if random.random() < ACCURACY_SAMPLE_FRACTION and len(self._labels_by_frame_index) < _MAX_PENDING_LABEL_COUNT:
             self._labels_by_frame_index[frame.index] = (frame.labels, ignore_regions, True)
 
-    def append_capture(self, frame_index: int, captured_at_s: float) -> None:
-        """Record a capture without sampling it."""
-        writer = self._frame_writer
-        offset = writer.allocate_record()
-        _pack_capture(writer.window, offset, time.monotonic(), captured_at_s, frame_index, _CAPTURE)
-
     def record_skipped_frames(self, first_index: int, count: int) -> None:
-        offset = self._frame_writer.allocate_record()
-        _pack_skip(self._frame_writer.window, offset, time.monotonic(), first_index, count, RecordKind.SKIP)
+        self.frame_writer.append_skip(time.monotonic(), first_index, count)
 
     def record_result(self, result: DetectionResult) -> None:
         self.append_result(
@@ -143,39 +141,48 @@ class Recorder:
         is_offloaded: bool,
     ) -> None:
         """Record a result without sampling it."""
-        reason_index = self._reason_indexes.get(reason)
-        if reason_index is None:
-            reason_index = self._reason_indexes[reason] = len(self._reason_indexes)
+        reason_index = self.index_reason(reason)
+        self.frame_writer.append_result(
+            self._get_time_s(),
+            frame_index,
+            sequence or 0,
+            version or 0,
+            model_prefix,
+            latency_ms,
+            reason_index,
+            reply,
+            is_offloaded,
+        )
+
+    def index_reason(self, reason: Reason | None) -> int:
+        """Return the value that stands for `reason` in this run's result records."""
+        if reason not in self._reason_indexes:
+            self._reason_indexes[reason] = len(self._reason_indexes)
             self._append_event(recorded_events.ReasonNamed(str(reason or "")))
-        reply_digest = 0 if reply is None else compute_body_digest(reply.rstrip(b"\0"))
-        writer = self._frame_writer
-        offset = writer.allocate_record()
-        _pack_result(
-            writer.window, offset, time.monotonic(), latency_ms, reply_digest, model_prefix, frame_index, sequence or 0,
-            version or 0, reason_index, is_offloaded, _RESULT,
-        )  # fmt: skip
+        return self._reason_indexes[reason]
 
     def close(self) -> None:
         self._append_event(recorded_events.RunClosed())
 
     def _record_release(self, event: ReleaseCreated) -> None:
-        is_new_model = event.digest != self._model_digest
-        if is_new_model:
-            self._model_digest = event.digest
-            self._model_prefix = get_digest_prefix(event.digest)
-        payload = event.release.payload
-        writer = self._frame_writer
-        offset = writer.allocate_record()
-        _pack_release(
-            writer.window, offset, time.monotonic(), event.incarnation, compute_body_digest(payload),
-            self._model_prefix, event.cumulative_spend, event.frame_index, event.sequence, event.release.cost,
-            len(payload), event.version, _RELEASE,
-        )  # fmt: skip
-        self._release_count += 1
-        is_early_sample = self._release_count in (_DETAILED_RELEASE_COUNTS if self._is_detailed else (2,))
+        model_prefix = get_digest_prefix(event.digest)
+        self.frame_writer.append_release(
+            self._get_time_s(),
+            event.frame_index,
+            event.sequence,
+            event.version,
+            model_prefix,
+            event.incarnation,
+            event.release.cost,
+            event.cumulative_spend,
+            event.release.payload,
+        )
+        is_new_model = model_prefix != self.release_counter.model_prefix
+        is_sample = self.release_counter.count_release(model_prefix)
+        is_early_sample = self._is_detailed and self.release_counter.release_count in _DETAILED_RELEASE_COUNTS
         is_replayed = self._is_detailed and self._controller_event_count < MAX_CONTROLLER_EVENT_COUNT
         is_status_sample = is_replayed and event.sequence % STATUS_INTERVAL == 0
-        if is_new_model or is_early_sample or is_status_sample or self._release_count % RELEASE_SAMPLE_INTERVAL == 0:
+        if is_sample or is_early_sample or is_status_sample:
             self._sample_release(event, has_details=self._is_detailed and (is_new_model or is_early_sample))
 
     def _sample_release(self, event: ReleaseCreated, *, has_details: bool) -> None:

@@ -2,52 +2,29 @@
 
 import hashlib
 import itertools
-import struct
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-
-import numpy as np
 
 from dpsplit.audit.canary import find_canary
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.events import Event
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol.codec import decode_message, encode_message
-from dpsplit.protocol.datagrams import REPLY_DTYPE, REQUEST_DTYPE
+from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, ReplyHeader, RequestHeader
 from dpsplit.protocol.messages import GET_MODEL, GetModelRequest, GetModelResponse, SessionTicket
 from dpsplit.protocol.model_download import ModelDownload
 from dpsplit.protocol.round_messages import SEND_UPLOAD, SUM_UPLOADS, SumUploadsRequest, Upload
 from dpsplit.simulation import recorded_events
-from dpsplit.simulation.batch_scanner import ScanDatagram, scan_at_once
-from dpsplit.simulation.history_frames import FrameWriter, RecordKind, build_packer, compute_body_digest
+from dpsplit.simulation.history_frames import FrameWriter
 from dpsplit.simulation.recorder_store import describe_store_call
 from dpsplit.transport.network import Channel, Network
 
 MAX_RECORDED_BODY_BYTES = 4096
-_MALFORMED_HEADER = b"\xff".ljust(max(REQUEST_DTYPE.itemsize, REPLY_DTYPE.itemsize), b"\0")  # no datagram has this kind
+_MALFORMED_HEADER = b"\xff".ljust(max(REQUEST_STRUCT.size, REPLY_STRUCT.size), b"\0")  # no datagram has this kind
 _SCAN_REPORT_INTERVAL = 1024
 
 AppendEvent = Callable[[Event], None]
-
-
-def _build_unpacker(header_dtype: np.dtype[np.void], field_names: str) -> Callable[[bytes], tuple[int, ...]]:
-    """Return a function that reads only these fields of a header, which must be in the header's order."""
-    codes = (
-        field.char.replace("L", "Q") if name in field_names.split() else f"{field.itemsize}x"
-        for name, (field, *_) in (header_dtype.fields or {}).items()
-    )
-    return struct.Struct("<" + "".join(codes)).unpack_from
-
-
-_REQUEST = RecordKind.REQUEST.value
-_REPLY = RecordKind.REPLY.value
-_REQUEST_HEADER_BYTES = REQUEST_DTYPE.itemsize
-_REPLY_HEADER_BYTES = REPLY_DTYPE.itemsize
-_unpack_request = _build_unpacker(REQUEST_DTYPE, "kind sequence digest_prefix cost cumulative_spend remaining_ms")
-_unpack_reply = _build_unpacker(REPLY_DTYPE, "kind sequence status edge_latency_ms covered_total latest_version")
-_pack_request = build_packer("time_s value body_digest model_prefix spend sequence cost size channel status kind")
-_pack_reply = build_packer("time_s value body_digest spend sequence size version channel reason status kind")
 
 
 def _limit_body(body: bytes) -> bytes | None:
@@ -63,9 +40,12 @@ class RecordingNetwork(Network):
         append_event: AppendEvent,
         frame_writer: FrameWriter | None,
         scanned_directory: Path,
-        scan_datagram: ScanDatagram = scan_at_once,
+        get_time_s: Callable[[], float] = time.monotonic,
+        is_suspect: Callable[[bytes], bool] | None = None,
     ) -> None:
-        self.scan_datagram = scan_datagram
+        """`get_time_s` is the clock of the datagrams. With `is_suspect`, only those that it selects are scanned."""
+        self.get_time_s = get_time_s
+        self._is_suspect = is_suspect
         self.keeps_replies = False
         self._scanned_directory = scanned_directory
         self._network = network
@@ -121,12 +101,16 @@ class RecordingNetwork(Network):
         channel_id = next(self._channel_ids)
         self._append_event(recorded_events.ChannelOpened(channel_id, endpoint.name))
 
-        channel = _RecordingChannel(channel_id, self._frame_writer, self, on_message)
+        channel = RecordingChannel(channel_id, self._frame_writer, self, on_message)
         channel.inner_channel = self._network.open_channel(endpoint, ticket, channel.receive_message, on_broken)
         return channel
 
     def record_closed_channel(self, channel_id: int) -> None:
         self._append_event(recorded_events.ChannelClosed(channel_id))
+
+    def scan_datagram(self, plaintext: bytes) -> None:
+        if self._is_suspect is None or self._is_suspect(plaintext):
+            self.scan_message(plaintext, "a datagram")
 
     def scan_message(self, message: bytes, link_name: str) -> None:
         if (encoding := find_canary(message)) is not None:
@@ -162,59 +146,36 @@ class RecordingNetwork(Network):
             self._append_event(event)
 
 
-class _RecordingChannel:
-    __slots__ = (
-        "_channel_id",
-        "_keeps_replies",
-        "_network",
-        "_on_message",
-        "_scan_datagram",
-        "_writer",
-        "inner_channel",
-    )
+class RecordingChannel:
+    __slots__ = ("_network", "_on_message", "_writer", "channel_id", "inner_channel")
     inner_channel: Channel
 
     def __init__(
         self, channel_id: int, writer: FrameWriter, network: RecordingNetwork, on_message: Callable[[bytes], None]
     ) -> None:
-        self._channel_id = channel_id
+        self.channel_id = channel_id
         self._writer = writer
         self._network = network
-        self._scan_datagram = network.scan_datagram
-        self._keeps_replies = network.keeps_replies
         self._on_message = on_message
 
     def send_message(self, plaintext: bytes) -> None:
-        header = plaintext if len(plaintext) >= _REQUEST_HEADER_BYTES else _MALFORMED_HEADER
-        kind, sequence, digest_prefix, cost, spend, remaining_ms = _unpack_request(header)
-        body = plaintext[_REQUEST_HEADER_BYTES:]
-        writer = self._writer
-        offset = writer.allocate_record()
-        _pack_request(
-            writer.window, offset, time.monotonic(), remaining_ms, compute_body_digest(body), digest_prefix, spend,
-            sequence, cost, len(body), self._channel_id, kind, _REQUEST,
-        )  # fmt: skip
-        self._scan_datagram(plaintext, self)
+        content = plaintext if len(plaintext) >= REQUEST_STRUCT.size else _MALFORMED_HEADER
+        header = RequestHeader._make(REQUEST_STRUCT.unpack_from(content))
+        body = plaintext[REQUEST_STRUCT.size :]
+        self._writer.append_request(self._network.get_time_s(), self.channel_id, header, body)
+        self._network.scan_datagram(plaintext)
         self.inner_channel.send_message(plaintext)
 
     def receive_message(self, plaintext: bytes) -> None:
-        header = plaintext if len(plaintext) >= _REPLY_HEADER_BYTES else _MALFORMED_HEADER
-        kind, sequence, status, edge_latency_ms, covered_total, latest_version = _unpack_reply(header)
-        body = plaintext[_REPLY_HEADER_BYTES:]
-        if self._keeps_replies:
+        content = plaintext if len(plaintext) >= REPLY_STRUCT.size else _MALFORMED_HEADER
+        header = ReplyHeader._make(REPLY_STRUCT.unpack_from(content))
+        body = plaintext[REPLY_STRUCT.size :]
+        if self._network.keeps_replies:
             self._network.latest_reply_body = body
-        writer = self._writer
-        offset = writer.allocate_record()
-        _pack_reply(
-            writer.window, offset, time.monotonic(), edge_latency_ms, compute_body_digest(body.rstrip(b"\0")),
-            covered_total, sequence, len(body), latest_version, self._channel_id, kind, status, _REPLY,
-        )  # fmt: skip
-        self._scan_datagram(plaintext, self)
+        self._writer.append_reply(self._network.get_time_s(), self.channel_id, header, body)
+        self._network.scan_datagram(plaintext)
         self._on_message(plaintext)
 
-    def scan_message(self, message: bytes) -> None:
-        self._network.scan_message(message, "a datagram")
-
     def close(self) -> None:
-        self._network.record_closed_channel(self._channel_id)
+        self._network.record_closed_channel(self.channel_id)
         self.inner_channel.close()

@@ -23,6 +23,8 @@ _ONSET_SLACK_FRACTION, _ONSET_CAPTURE_FRACTION = 1 / 4, 0.1
 # It then holds the mean wait at this share of the slack.
 _TARGET_SLACK_FRACTION = 1 / 18
 _MIN_SLACK_S, _EDGE_ALLOWANCE_S = 0.06, 0.03
+# A process of precomputed devices that lags by more than this could no longer get a reply in time.
+MAX_LAG_S = REPLY_TIMEOUT_S - RELEASE_WAIT_S - _EDGE_ALLOWANCE_S
 _MAX_EXCESS = 3
 _LEVEL_CHANGE_PER_S = 0.5
 _MIN_CONTROL_FRAME_RATE = 100

@@ -1,7 +1,5 @@
 """A recorded series of round trips, which the moving cameras of a scenario replay."""
 
-import array
-import bisect
 import csv
 import gzip
 import math
@@ -25,17 +23,13 @@ class Trace:
 
     def __init__(self, rows: NDArray[np.float64]) -> None:
         self.rows = rows
-        self._ends_s = rows[:, 0].copy()
-        self._round_trips_s = rows[:, 1].copy()
-        self._end_values = array.array("d", self._ends_s)  # `bisect` on these is several times faster than NumPy
-        self.duration_s = float(self._ends_s[-1])
-        self.median_round_trip_s = float(np.median(self._round_trips_s[np.isfinite(self._round_trips_s)]))
-
-    def get_round_trip_s(self, time_s: float) -> float:
-        return float(self._round_trips_s[bisect.bisect_left(self._end_values, time_s % self.duration_s)])
+        self.ends_s = rows[:, 0].copy()
+        self.round_trips_s = rows[:, 1].copy()
+        self.duration_s = float(self.ends_s[-1])
+        self.median_round_trip_s = float(np.median(self.round_trips_s[np.isfinite(self.round_trips_s)]))
 
     def get_round_trips_s(self, times_s: NDArray[np.float64]) -> NDArray[np.float64]:
-        return self._round_trips_s[self._ends_s.searchsorted(times_s % self.duration_s)]
+        return self.round_trips_s[self.ends_s.searchsorted(times_s % self.duration_s)]
 
 
 def save_trace(history_directory: Path, trace: Trace) -> None:

@@ -13,7 +13,7 @@ from dpsplit.simulation.checker.device_history import DeviceHistory, ProcessRun,
 from dpsplit.simulation.checker.fault_impact import get_fault_key
 from dpsplit.simulation.checker.summary import Summary, count_in_bins
 from dpsplit.simulation.history import FaultRecord
-from dpsplit.simulation.recorded_events import ChannelClosed
+from dpsplit.simulation.recorded_events import ChannelClosed, LagMeasured
 
 PHASE_BIN_MS = 0.5
 PHASE_BIN_COUNT = 1000
@@ -28,6 +28,7 @@ def add_milestone(summary: Summary, name: str, time_s: float) -> None:
 def add_timing(history: DeviceHistory) -> None:
     for run in history.runs:
         _add_phases(history, run)
+        _add_lag(history, run)
     _add_milestones(history)
     for index, fault in enumerate(history.run_record.faults):
         if fault.role == "edge" and fault.action == "kill":
@@ -61,6 +62,13 @@ def _add_phases(history: DeviceHistory, run: ProcessRun) -> None:
         summary.add_total(f"{prefix}/served", count_in_bins(sent_at_s[is_selected], record.second_count))
         add_durations(f"{prefix}/edge", edge_ms[is_selected])
         add_durations(f"{prefix}/network", network_ms[is_selected])
+
+
+def _add_lag(history: DeviceHistory, run: ProcessRun) -> None:
+    for _, lag in run.events.list_events(LagMeasured)[-1:]:
+        for name in ("request_count", "delayed_request_count", "total_delay_s", "interpreted_frame_count"):
+            history.summary.add_total(f"lag/{name}", getattr(lag, name))
+        history.summary.add_maximum("batch_interval_s", lag.max_batch_interval_s)
 
 
 def _add_milestones(history: DeviceHistory) -> None:

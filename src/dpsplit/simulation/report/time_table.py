@@ -60,6 +60,7 @@ def build_time_table(checked_run: CheckedRun, versions: list[dict[str, Any]]) ->
         },
         "cpu_seconds": dict(cpu_seconds),
         "cpu_microseconds_per_frame": _describe_frame_costs(totals),
+        "simulator_lag": _describe_lag(summary),
         "hosts": sorted(hosts, key=lambda host: host["address"]),
     }
 
@@ -101,6 +102,19 @@ def _describe_frame_costs(totals: dict[str, Any]) -> dict[str, float]:
         kind: round(1e6 * cpu_s / frame_count, 1)
         for kind, cpu_s in select_by_prefix(totals, "cpu_seconds").items()
         if (frame_count := frame_counts.get(kind, totals.get("edge_frame_count", 0)))
+    }
+
+
+def _describe_lag(summary: Summary) -> dict[str, float] | None:
+    """Return what the processes of precomputed devices could not absorb, apart from skipped frames."""
+    totals = select_by_prefix(summary.totals, "lag")
+    if not totals.get("request_count"):
+        return None
+    return {
+        "delayed_request_fraction": float(totals["delayed_request_count"] / totals["request_count"]),
+        "mean_delay_ms": round(1000 * totals["total_delay_s"] / max(1, totals["delayed_request_count"]), 1),
+        "max_batch_interval_ms": round(1000 * summary.maxima["batch_interval_s"], 1),
+        "interpreted_frame_count": int(totals["interpreted_frame_count"]),
     }
 
 

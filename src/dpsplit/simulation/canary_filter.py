@@ -1,12 +1,8 @@
-"""Scans a process's datagrams for the canary pixels in batches.
+"""A fast test that clears most datagrams of carrying the canary pixels.
 
 Compiled code looks for everything from which `find_canary` starts: the common part of its patterns, a container's
 signature and a run of text. `find_canary` decides on the few datagrams that have any of them.
 """
-
-import asyncio
-from collections.abc import Callable
-from typing import Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,7 +23,8 @@ _compile = build_cached_compiler(["audit/canary.py", "scenes/canary_pixels.py"])
 
 
 @_compile
-def _is_suspect(message: NDArray[np.uint8]) -> bool:
+def is_suspect(message: NDArray[np.uint8]) -> bool:
+    """Return True at least for every message in which `find_canary` finds the pixels."""
     size = len(message)
     if size < _MATCH_LENGTH:
         return False
@@ -54,51 +51,5 @@ def _is_suspect(message: NDArray[np.uint8]) -> bool:
     return False
 
 
-@_compile
-def _find_suspects(content: NDArray[np.uint8], sizes: NDArray[np.int64]) -> list[int]:
-    positions = []
-    start = 0
-    for position, size in enumerate(sizes):
-        if _is_suspect(content[start : start + size]):
-            positions.append(position)
-        start += size
-    return positions
-
-
-def find_suspects(messages: list[bytes]) -> list[int]:
-    """Return positions in `messages`, among which are all those in which `find_canary` finds the pixels."""
-    sizes = np.fromiter(map(len, messages), np.int64, len(messages))
-    return _find_suspects(np.frombuffer(b"".join(messages), np.uint8), sizes)
-
-
-class MessageOwner(Protocol):
-    def scan_message(self, message: bytes) -> None: ...
-
-
-ScanDatagram = Callable[[bytes, MessageOwner], None]
-
-
-def scan_at_once(message: bytes, owner: MessageOwner) -> None:
-    owner.scan_message(message)
-
-
-class BatchScanner:
-    """A message is scanned before the event loop next waits, and so before a simulated delay lets it leave."""
-
-    def __init__(self) -> None:
-        self._loop = asyncio.get_running_loop()
-        self._messages: list[bytes] = []
-        self._owners: list[MessageOwner] = []
-
-    def add_message(self, message: bytes, owner: MessageOwner) -> None:
-        """`owner` gets the message if it is suspect."""
-        if not self._messages:
-            self._loop.call_soon(self._scan_messages)
-        self._messages.append(message)
-        self._owners.append(owner)
-
-    def _scan_messages(self) -> None:
-        for position in find_suspects(self._messages):
-            scan_at_once(self._messages[position], self._owners[position])
-        self._messages.clear()
-        self._owners.clear()
+def is_suspect_message(message: bytes) -> bool:
+    return is_suspect(np.frombuffer(message, np.uint8))

@@ -8,7 +8,7 @@ from dpsplit.audit.canary import PIXEL_STRIDES, find_canary
 from dpsplit.privacy.layout import get_layout
 from dpsplit.privacy.release import create_release
 from dpsplit.scenes.canary_pixels import CANARY_VALUES
-from dpsplit.simulation.batch_scanner import find_suspects
+from dpsplit.simulation.canary_filter import is_suspect_message
 
 
 @pytest.mark.parametrize("stride", PIXEL_STRIDES)
@@ -23,10 +23,10 @@ def test_every_message_with_the_canary_is_a_suspect(stride):
         messages += [generator.bytes(start) + encoded for encoded in encodings]
     found_positions = {position for position, message in enumerate(messages) if find_canary(message)}
     assert len(found_positions) > 96
-    assert found_positions <= set(find_suspects(messages))
+    assert all(is_suspect_message(messages[position]) for position in found_positions)
 
 
 def test_few_releases_are_suspects():
     layout = get_layout((-0.7, -0.5, 0.2))
     payloads = [create_release(None, cost=32_000, layout=layout).payload for _ in range(1000)]
-    assert len(find_suspects(payloads)) < 100
+    assert sum(map(is_suspect_message, payloads)) < 100
