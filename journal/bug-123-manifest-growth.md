@@ -17,3 +17,5 @@ Above the quota, no accountant could write, so the rounds' history would have st
 **A larger default was rejected.** Reading the restart for that size found [bug 709](bug-709-large-store-never-restarts.md). etcd's manual suggests at most 8 GiB, which is the default. And the quota is what stops rounds before they fill a disk: with 36 GiB, a member that is sized for the present default would fill its disk first, which stops every camera's offloading instead of the training.
 
 No fix is left to try within this store. An archive of old manifests outside etcd would be a new replicated service.
+
+**Fixed** later by [the members' archives](version-archive.md).

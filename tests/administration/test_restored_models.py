@@ -1,7 +1,6 @@
 """The models and approvals that a backup holds, and that serve after a restore."""
 
 import contextlib
-import os
 
 import pytest
 
@@ -10,12 +9,10 @@ from dpsplit.administration.model_changes import log_model_change
 from dpsplit.approval.approver import STATE_FILE_NAME
 from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import UnavailableError
-from dpsplit.coordinator.registry import BLOB_PREFIX, Candidate, Registry
+from dpsplit.coordinator.registry import BLOB_PREFIX
 from dpsplit.coordinator.server import run_coordinator
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.protocol.identity import Role
-from dpsplit.protocol.round_messages import Contribution, Manifest
-from dpsplit.protocol.signatures import Signed
 from dpsplit.store.blobs import delete_keys, put_blob
 from dpsplit.store.etcd.process import EtcdProcess
 from dpsplit.store.interface import Transaction
@@ -28,7 +25,6 @@ from tests.support.approval import build_trained_model, serve_model
 from tests.support.backups import create_backup, replace_store
 from tests.support.command import run_command_async
 from tests.support.deployment import run_role
-from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.store import open_store, serve_account_roles, serve_store
 
 
@@ -134,20 +130,3 @@ async def test_etcd_loads_no_blob_to_divide_a_scan(deployment, monkeypatch):
             await store.commit_transaction(Transaction({}, {f"{prefix}{index}": b"" for index in range(30)}))
         assert len(await store.scan_prefix("models/")) == 90
     assert loaded_keys and not any(key.startswith(BLOB_PREFIX) for key in loaded_keys)
-
-
-@pytest.mark.xfail(reason="bug 123: manifests fill the default quota within the planned lifetime", raises=OpenBugError)
-async def test_manifests_of_the_planned_lifetime_fit_the_default_quota(deployment):
-    configuration, version_count = deployment.configuration, 64
-    async with serve_store(deployment), open_store(deployment) as store:
-        registry = Registry(store, deployment.build_runtime(Role.COORDINATOR).credentials)
-        for version in range(version_count):
-            contributions = [Contribution(f"camera-{index:05d}", os.urandom(32)) for index in range(1500)]
-            manifest = Manifest(Signed(b"", b""), contributions)
-            await registry.commit_version(
-                Candidate(parent_version=version, content=b"", origin="round", manifest=manifest), 0
-            )
-        size_bytes = sum(len(entry.value) for entry in (await store.scan_prefix("models/")).values())
-    round_count = configuration.fleet.lifetime_years * 365 * 86_400 / configuration.rounds.interval_s
-    with expect_open_bug():
-        assert size_bytes / version_count * round_count <= configuration.store.quota_mib * 2**20

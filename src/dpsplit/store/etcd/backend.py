@@ -17,7 +17,9 @@ from dpsplit.common.errors import UnavailableError
 from dpsplit.store.access import PREFIX_END
 from dpsplit.store.backend import ENTRY_OVERHEAD_BYTES, NEW_SNAPSHOT, NO_SNAPSHOT, TARGET_BATCH_BYTES, Page
 from dpsplit.store.etcd.process import EtcdProcess
+from dpsplit.store.etcd.references import BLOB_KEY_PATTERN, get_value_size
 from dpsplit.store.interface import MODEL_BLOB_PREFIX, Entry, Transaction
+from dpsplit.store.records import build_key
 
 # No client can name these keys, and no scan includes them.
 PROBE_KEY = PREFIX_END.encode()
@@ -29,7 +31,8 @@ _RANGE_KEY_COUNTS = (8, 64, 512, 2048, 2048)
 # etcd visits every key of a range, whatever its limit. A scan therefore ends each range at a known key.
 _BOUNDARY_INTERVAL = 2048
 _BOUNDARY_COUNT = 16
-# etcd loads the values of a `keys_only` range too, so no boundaries are read among the blobs.
+# etcd loads the values of a `keys_only` range too, so among the blobs a range ends after this many versions instead.
+_BLOB_BOUNDARY_VERSION_COUNT = 1024
 _BLOB_RANGE = (MODEL_BLOB_PREFIX.encode(), (MODEL_BLOB_PREFIX + PREFIX_END).encode())
 
 
@@ -73,10 +76,15 @@ class EtcdBackend:
         entries: dict[str, Entry] = {}
         start_key, end_key = max(prefix, after_key + "\0").encode(), (prefix + PREFIX_END).encode()
         size_bytes = range_index = 0
+        was_range_empty = False  # a restore skips any number of versions
         # Stop if the next range, which is up to eight times as long, is likely to overflow the page.
         while start_key < end_key and range_index < len(_RANGE_KEY_COUNTS) and size_bytes < TARGET_BATCH_BYTES / 4:
             boundary_index = bisect.bisect(self._boundary_keys, start_key) + 1
-            blob_boundaries = (key for key in _BLOB_RANGE if key > start_key)
+            blob_boundaries = [key for key in _BLOB_RANGE if key > start_key]
+            match = BLOB_KEY_PATTERN.match(start_key.decode())
+            if match and not was_range_empty:
+                version_key = build_key(match[1], int(match[2]) + _BLOB_BOUNDARY_VERSION_COUNT).encode()
+                blob_boundaries += [version_key] if version_key > start_key else []  # unless it has more digits
             range_end = min([end_key, *blob_boundaries, *self._boundary_keys[boundary_index : boundary_index + 1]])
             request = rpc.RangeRequest(
                 key=start_key, range_end=range_end, limit=_RANGE_KEY_COUNTS[range_index], revision=snapshot_id
@@ -88,10 +96,11 @@ class EtcdBackend:
                 if size_bytes >= TARGET_BATCH_BYTES:
                     return Page(entries, snapshot_id, is_last=False)
                 key = item.key.decode()
-                entries[key] = entry = Entry(item.value, item.mod_revision)
-                size_bytes += len(key) + len(entry.value) + ENTRY_OVERHEAD_BYTES
+                entries[key] = Entry(item.value, item.mod_revision)
+                size_bytes += len(key) + get_value_size(key, item.value) + ENTRY_OVERHEAD_BYTES
             start_key = response.kvs[-1].key + b"\0" if response.more else range_end
-            range_index += bool(response.kvs)
+            was_range_empty = not response.kvs
+            range_index += not was_range_empty
         return Page(entries, snapshot_id, is_last=start_key >= end_key)
 
     async def check_health(self) -> None:

@@ -16,6 +16,8 @@ from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.endpoints import StoreEndpoint
 from dpsplit.store.etcd import messages
 from dpsplit.store.etcd.agreement import AgreementChecker
+from dpsplit.store.etcd.archive import Archive
+from dpsplit.store.etcd.archiving_backend import ArchivingBackend
 from dpsplit.store.etcd.backend import PROBE_KEY, EtcdBackend
 from dpsplit.store.etcd.directory import MemberDirectory
 from dpsplit.store.etcd.inspection import START_TIMEOUT_S
@@ -53,10 +55,13 @@ async def run_supervisor(runtime: Runtime) -> None:
         guard = PeerGuard(runtime, member)
         await member.check_etcd_version()
         backend = EtcdBackend(member.get_serving_process)
-        service = StoreService(backend, runtime)
+        archive = Archive(directory.path, runtime.configuration.store.quota_mib * 2**20)
+        archiving_backend = ArchivingBackend(backend, archive, runtime)
+        service = StoreService(archiving_backend, runtime)
         agreement = AgreementChecker(runtime, member, backend)
         handlers: Handlers = {
             **service.handlers,
+            **archive.handlers,
             messages.GET_MEMBER_STATUS: member.get_status,
             messages.PING_MEMBER: answer_ping,
             messages.STOP_MEMBER: member.stop_member,
@@ -82,6 +87,7 @@ async def run_supervisor(runtime: Runtime) -> None:
                 await run_concurrently(
                     supervisor.supervise_member(),
                     service.write_heartbeats(),
+                    archiving_backend.sweep_archive(),
                     agreement.compare_members(),
                     watch_disk_latency(runtime, member),
                     watch_link_latency(runtime, member),

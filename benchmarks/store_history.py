@@ -1,0 +1,147 @@
+"""Years of versions in three etcd members: writing them as a restore does, reading them, and replacing a member.
+
+Charges run during the reading and the replacement. Every value that is read is compared with what was written.
+"""
+
+import argparse
+import asyncio
+import json
+import random
+import shutil
+import tempfile
+import time
+from pathlib import Path
+
+from dpsplit.administration.fenced_writer import start_fenced_writer
+from dpsplit.launcher.initialization import OPERATOR_NAME, initialize_deployment
+from dpsplit.launcher.local_configuration import build_local_table
+from dpsplit.launcher.processes import Launcher
+from dpsplit.launcher.roles import ServerProgram
+from dpsplit.pki.enrollment import build_default_plan
+from dpsplit.protocol.codec import encode_message
+from dpsplit.protocol.health_messages import GET_HEALTH
+from dpsplit.protocol.identity import Role
+from dpsplit.protocol.messages import Empty, ModelVersion
+from dpsplit.protocol.signatures import Signed
+from dpsplit.store.client import connect_store
+from dpsplit.store.etcd.messages import collect_statuses
+from dpsplit.store.interface import COMPLETE_KEY, LATEST_VERSION_KEY, MODEL_BLOB_PREFIX
+from dpsplit.store.records import build_key
+from dpsplit.store.server import reset_store
+from dpsplit.transport.rpc_client import retry_unavailable
+from dpsplit.transport.runtime import Runtime
+
+import psutil
+import uvloop
+
+from store_sizing import ChargeLoad
+
+BATCH_VERSION_COUNT = 500
+CHARGES_PER_S = 170  # of 40,000 cameras
+
+
+def build_values(version, options):
+    """Return what the registry keeps of an expired version, but for its record."""
+    generator = random.Random(version)
+    sizes = {"": options.manifest_bytes, "deltas/": options.delta_bytes}
+    values = {build_key(f"{MODEL_BLOB_PREFIX}index/", version): b""}
+    for part, size_bytes in sizes.items():
+        key = f"{build_key(MODEL_BLOB_PREFIX + part, version)}{generator.randbytes(32).hex()}/000000-1"
+        values[key] = generator.randbytes(size_bytes)
+    return values
+
+
+async def write_versions(store, options):
+    writer = await start_fenced_writer(store)
+    statement = ModelVersion(options.version_count, bytes(32), 0, "base", 0, b"", 0)
+    await writer.write_values({LATEST_VERSION_KEY: encode_message(Signed(encode_message(statement), b""))})
+    for start in range(1, options.version_count + 1, BATCH_VERSION_COUNT):
+        values = {}
+        for version in range(start, min(start + BATCH_VERSION_COUNT, options.version_count + 1)):
+            values |= build_values(version, options)
+        await writer.write_values(values)
+    await writer.commit_last_write({COMPLETE_KEY: b""}, unique_key=COMPLETE_KEY)
+
+
+async def read_versions(store, options):
+    key_count = 0
+    after_key = ""
+    is_last = False
+    while not is_last:
+        entries, is_last = await retry_unavailable(lambda key=after_key: store.read_page(MODEL_BLOB_PREFIX, key))
+        for key, entry in entries.items():
+            version = next(int(part) for part in key.split("/") if len(part) == 12)
+            assert entry.value == build_values(version, options)[key], key
+        key_count += len(entries)
+        after_key = next(reversed(entries))
+    assert key_count == 3 * options.version_count
+
+
+async def replace_member(runtime, launcher, endpoint):
+    """Return once the member is healthy, with as many files in its archive as it had."""
+    directory = runtime.configuration.get_data_directory(Role.STORE, endpoint.name)
+
+    def count_files():
+        return sum(1 for _ in directory.glob("archive/*/[0-9a-f]*"))
+
+    file_count = await asyncio.to_thread(count_files)
+    await launcher.processes[Role.STORE, endpoint.name].kill()
+    await asyncio.to_thread(shutil.rmtree, directory)
+    start_s = time.monotonic()
+    await (await launcher.start_process(Role.STORE, endpoint.name)).wait_until_ready(600)
+    result = {"rejoin_s": round(time.monotonic() - start_s, 1)}
+    while True:
+        await asyncio.sleep(5)
+        health = await retry_unavailable(lambda: runtime.client.call_method(endpoint, GET_HEALTH, Empty()))
+        if not health.problem and await asyncio.to_thread(count_files) >= file_count:
+            return result | {"archive_copy_s": round(time.monotonic() - start_s, 1)}
+
+
+async def measure_members(directory, options):
+    configuration = initialize_deployment(directory, build_local_table(store_kind="etcd"))
+    for member in configuration.store.members:
+        reset_store(configuration, member.name)
+    runtime = Runtime(configuration, Role.OPERATOR, OPERATOR_NAME)
+    result = {}
+    async with (
+        Launcher(ServerProgram, [str(directory)], directory / "logs") as launcher,
+        connect_store(runtime) as store,
+    ):
+        await launcher.start_servers(configuration, lambda role, _: role is Role.STORE)
+        start_s = time.monotonic()
+        await write_versions(store, options)
+        result["write_s"] = round(time.monotonic() - start_s, 1)
+        statuses = await collect_statuses(runtime, configuration.store.members)
+        result["etcd_mb"] = max(status.used_bytes for status in statuses.values()) // 10**6
+        load = ChargeLoad(store, build_default_plan(configuration), 1000)
+        charge_task = asyncio.create_task(load.send_charges(CHARGES_PER_S))
+        start_s = time.monotonic()
+        await read_versions(store, options)
+        result["read_s"] = round(time.monotonic() - start_s, 1)
+        supervisors = [psutil.Process(member.process_id) for member in launcher.processes.values()]
+        memory_bytes = [
+            sum(part.memory_info().rss - part.memory_info().shared for part in [supervisor, *supervisor.children()])
+            for supervisor in supervisors
+        ]
+        result["member_memory_mb"] = max(memory_bytes) // 10**6
+        result["read_charge_delay_s"] = round(load.max_delay_s, 2)
+        load.max_delay_s = 0
+        result |= await replace_member(runtime, launcher, configuration.store.members[2])
+        result["replacement_charge_delay_s"] = round(load.max_delay_s, 2)
+        load.is_stopped = True
+        await charge_task
+    await runtime.client.close()
+    return result
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--version-count", type=int, default=262_800, help="default: five years")
+    parser.add_argument("--manifest-bytes", type=int, default=72_000)
+    parser.add_argument("--delta-bytes", type=int, default=42_000)
+    with tempfile.TemporaryDirectory(prefix="dpsplit-") as directory:
+        print(json.dumps(uvloop.run(measure_members(Path(directory), parser.parse_args()))))
+
+
+if __name__ == "__main__":
+    main()

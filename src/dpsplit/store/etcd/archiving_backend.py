@@ -1,0 +1,200 @@
+"""Keeps the weights and manifests of old versions outside etcd, whose quota they would fill in about a year.
+
+A key stays in etcd. Once all members have its value in their archives, a reference replaces that value. Clients never
+see a reference: a member resolves it from its own archive, or else from another's. Each member sweeps the keys, to
+move the values that have become old and to restore those that its archive lacks. See journal/version-archive.md.
+"""
+
+import asyncio
+import dataclasses
+import logging
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from typing import TypeVar
+
+from dpsplit.common.errors import ConflictError, DpsplitError, UnavailableError
+from dpsplit.common.tasks import run_concurrently
+from dpsplit.configuration.endpoints import StoreEndpoint
+from dpsplit.protocol.identity import Role
+from dpsplit.store.backend import NO_SNAPSHOT, Backend, Page
+from dpsplit.store.client import StoreClient
+from dpsplit.store.etcd.archive import MAX_CALL_VALUE_COUNT, READ_ARCHIVE, WRITE_ARCHIVE, Archive, index_values
+from dpsplit.store.etcd.messages import get_member_endpoints
+from dpsplit.store.etcd.references import BLOB_KEY_PATTERN, encode_reference, get_digest, is_reference
+from dpsplit.store.interface import COMPLETE_KEY, MODEL_BLOB_PREFIX, Entry, Transaction
+from dpsplit.store.records import read_latest_entry
+from dpsplit.transport.runtime import Runtime
+
+# Four weeks of default rounds. The registry replaces most whole files by deltas before then, so few are archived.
+RECENT_VERSION_COUNT = 4096
+_SWEEP_ROUND_COUNT = 144  # a day of default rounds
+_MIN_SWEEP_INTERVAL_S = 600.0
+_RETRY_DELAY_S = 5.0
+_MIN_ARCHIVED_BYTES = 1024
+_CALL_TIMEOUT_S = 0.7  # a client waits 1 s for a member, and 1 s more per MiB
+_PROBLEM_LABEL = "the archive"
+
+_Item = TypeVar("_Item")
+
+_logger = logging.getLogger(__name__)
+
+
+def _split_items(items: Collection[_Item]) -> Iterator[list[_Item]]:
+    item_list = list(items)
+    for start in range(0, len(item_list), MAX_CALL_VALUE_COUNT):
+        yield item_list[start : start + MAX_CALL_VALUE_COUNT]
+
+
+def _is_archivable(key: str, value: bytes, latest_version: int) -> bool:
+    match = BLOB_KEY_PATTERN.match(key)
+    is_old = match is not None and int(match[2]) <= latest_version - RECENT_VERSION_COUNT
+    return is_old and len(value) >= _MIN_ARCHIVED_BYTES
+
+
+class ArchivingBackend:
+    """A `Backend` in front of etcd's."""
+
+    def __init__(self, backend: Backend, archive: Archive, runtime: Runtime) -> None:
+        self._backend = backend
+        self._archive = archive
+        self._runtime = runtime
+        self._store = StoreClient(backend, Role.OPERATOR)
+        self._problems = runtime.health.problems
+        self._restore_error = ""  # why the current sweep could not restore a value
+
+    async def get_entries(self, keys: list[str]) -> list[Entry | None]:
+        entries = zip(keys, await self._backend.get_entries(keys), strict=True)
+        resolved_entries = await self._resolve_entries({key: entry for key, entry in entries if entry})
+        return [resolved_entries.get(key) for key in keys]
+
+    async def scan_page(self, prefix: str, after_key: str, snapshot_id: int) -> Page:
+        page = await self._backend.scan_page(prefix, after_key, snapshot_id)
+        return page._replace(entries=await self._resolve_entries(page.entries))
+
+    async def commit_transactions(self, transactions: list[Transaction]) -> Sequence[int | None]:
+        """A restore writes faster than a sweep moves, so its old values go to the archives at once."""
+        values = {key: value for item in transactions for key, value in item.puts.items()}
+        if any(key.startswith(MODEL_BLOB_PREFIX) for key in values) and not await self._store.get_entry(COMPLETE_KEY):
+            references = await self._archive_old_values(values)
+            transactions = [
+                dataclasses.replace(item, puts={key: references.get(key, value) for key, value in item.puts.items()})
+                for item in transactions
+            ]
+        return await self._backend.commit_transactions(transactions)
+
+    async def check_health(self) -> None:
+        await self._backend.check_health()
+
+    async def sweep_archive(self) -> None:
+        """Sweep at the start and then periodically, until cancelled. The member is unhealthy while it lacks values."""
+        interval_s = max(_MIN_SWEEP_INTERVAL_S, _SWEEP_ROUND_COUNT * self._runtime.configuration.rounds.interval_s)
+        async with self._store:
+            while True:
+                self._restore_error = ""
+                await self._sweep_keys()
+                if not self._restore_error:
+                    self._problems.pop(_PROBLEM_LABEL, None)
+                await asyncio.sleep(_MIN_SWEEP_INTERVAL_S if self._restore_error else interval_s)
+
+    async def _sweep_keys(self) -> None:
+        after_key = ""
+        is_last = False
+        while not is_last:
+            try:
+                page = await self._backend.scan_page(MODEL_BLOB_PREFIX, after_key, NO_SNAPSHOT)
+                await self._restore_values(page.entries)
+                await self._move_values(page.entries)
+            except DpsplitError:  # etcd, or the only member that has a value, is away
+                await asyncio.sleep(_RETRY_DELAY_S)
+            else:
+                after_key = next(reversed(page.entries), "")
+                is_last = page.is_last
+
+    async def _restore_values(self, entries: Mapping[str, Entry]) -> None:
+        keys_by_digest = _list_referenced_keys(entries)
+        missing_digests = keys_by_digest.keys() - await self._archive.read_values(keys_by_digest)
+        if not missing_digests:
+            return
+        if _PROBLEM_LABEL not in self._problems:
+            _logger.warning("the archive lacks values of old versions, and copies them from the other members")
+        self._problems[_PROBLEM_LABEL] = (
+            self._restore_error or "it copies old versions from the other members' archives"
+        )
+        try:
+            values = await self._fetch_values({digest: keys_by_digest[digest] for digest in missing_digests})
+        except ConflictError as error:
+            self._record_restore_error(error)
+            return
+        try:
+            await self._archive.write_values(values.values())
+        except UnavailableError as error:
+            self._record_restore_error(error)
+
+    def _record_restore_error(self, error: DpsplitError) -> None:
+        self._restore_error = str(error)
+        self._problems[_PROBLEM_LABEL] = self._restore_error
+
+    async def _move_values(self, entries: Mapping[str, Entry]) -> None:
+        references = await self._archive_old_values({key: entry.value for key, entry in entries.items()})
+        await run_concurrently(
+            *(
+                self._store.commit_transaction(Transaction({key: entries[key].revision}, {key: reference}))
+                for key, reference in references.items()
+            )
+        )
+
+    async def _archive_old_values(self, values: Mapping[str, bytes]) -> dict[str, bytes]:
+        """Return the references of those `values` that are old, by key. Return none unless every member has them."""
+        if all(len(value) < _MIN_ARCHIVED_BYTES for value in values.values()):
+            return {}
+        latest_version, _ = await read_latest_entry(self._store)
+        old_values = {key: value for key, value in values.items() if _is_archivable(key, value, latest_version)}
+        client = self._runtime.client
+        try:
+            for group in _split_items(old_values.values()):
+                calls = [
+                    client.call_method(peer, WRITE_ARCHIVE, group, timeout_s=_CALL_TIMEOUT_S)
+                    for peer in self._list_peers()
+                ]
+                await run_concurrently(self._archive.write_values(group), *calls)
+        except DpsplitError:  # they stay in etcd until a later sweep
+            return {}
+        return {key: encode_reference(value) for key, value in old_values.items()}
+
+    async def _resolve_entries(self, entries: dict[str, Entry]) -> dict[str, Entry]:
+        keys_by_digest = _list_referenced_keys(entries)
+        if not keys_by_digest:
+            return entries
+        values = await self._archive.read_values(keys_by_digest)
+        values |= await self._fetch_values(
+            {digest: key for digest, key in keys_by_digest.items() if digest not in values}
+        )
+        return {
+            key: entry._replace(value=values[get_digest(entry.value)]) if is_reference(key, entry.value) else entry
+            for key, entry in entries.items()
+        }
+
+    async def _fetch_values(self, keys_by_digest: Mapping[bytes, str]) -> dict[bytes, bytes]:
+        """Return the values from the other members. Raise ConflictError only if all of them answer without one."""
+        values: dict[bytes, bytes] = {}
+        absent_names = []
+        for peer in self._list_peers():
+            try:
+                for group in _split_items(keys_by_digest.keys() - values.keys()):
+                    response = await self._runtime.client.call_method(peer, READ_ARCHIVE, group)
+                    values |= index_values(response)
+            except DpsplitError:
+                absent_names.append(peer.name)
+        for digest in keys_by_digest.keys() - values.keys():
+            if absent_names:
+                raise UnavailableError(f"the value of {keys_by_digest[digest]} awaits {' or '.join(absent_names)}")
+            raise ConflictError(
+                f"no member's archive has the value of {keys_by_digest[digest]}; restore a backup that holds it"
+            )
+        return {digest: values[digest] for digest in keys_by_digest}
+
+    def _list_peers(self) -> list[StoreEndpoint]:
+        return [endpoint for endpoint in get_member_endpoints(self._runtime) if endpoint.name != self._runtime.name]
+
+
+def _list_referenced_keys(entries: Mapping[str, Entry]) -> dict[bytes, str]:
+    return {get_digest(entry.value): key for key, entry in entries.items() if is_reference(key, entry.value)}
