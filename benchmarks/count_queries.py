@@ -305,12 +305,12 @@ async def measure_queries(directory: Path, run_count: int, is_selected: Callable
                 for _ in range(run_count * is_selected(name)):
                     for interface, run_query in ("command_s", run_through_command), ("api_s", run_through_api):
                         start_s = time.monotonic()
-                        start_cpu_s = sum(service.cpu_times()[:2])
+                        start_cpu_s = sum(service.cpu_times()[:4])
                         text = await run_query(query.parameters)
                         times = metrics.setdefault(name, {})
                         times.setdefault(interface, []).append(round(time.monotonic() - start_s, 2))
                         times.setdefault("service_cpu_s", []).append(
-                            round(sum(service.cpu_times()[:2]) - start_cpu_s, 1)
+                            round(sum(service.cpu_times()[:4]) - start_cpu_s, 1)
                         )
                         check_rows(text, query.expected)
         metrics["service_memory_mb"] = round(service.memory_info().rss / 1e6)

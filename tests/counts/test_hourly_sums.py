@@ -247,3 +247,22 @@ def test_documented_query_reads_the_files(template_path):
     lines = [item for item in series if (item.kind, item.class_name) == ("line", "cyclist")]
     totals = {minute: sum(item.values[index] or 0 for item in lines) for index, minute in enumerate(boundaries[:-1])}
     assert {minute: count for minute, count in rows if count} == totals
+
+
+def test_silent_camera_without_lines_adds_missing_time_to_tracks(service):
+    service.connection.executescript("INSERT INTO cameras VALUES ('bus', x'')")
+    request = SumsRequest([START_MINUTE, START_MINUTE + 60], {"bus": 0}, kinds=("track",))
+    (subjects,) = group_queries.plan_page(service.connection, request, service.directory, 1).parts
+    result = group_queries.sum_groups(service.connection, request, service.directory, subjects)
+    assert result.camera_counts.tolist() == [1, 1]
+    assert [series.values for series in build_series(result.sums)] == [[None], [None]]
+
+
+@pytest.mark.parametrize(
+    ("zone_name", "since", "expected_minute"),
+    [("UTC", "1971-01-01T01:00 01:00", 365 * 1440), ("Africa/Monrovia", "1971-01-01T00:01Z", 365 * 1440 + 1)],
+)
+def test_offsets_that_have_seconds_or_have_lost_their_plus_are_read(zone_name, since, expected_minute):
+    time_zone = zoneinfo.ZoneInfo(zone_name)
+    boundaries = build_boundaries(since=since, until="1971-01-04", interval="1d", now_s=0, time_zone=time_zone)
+    assert boundaries[0] == expected_minute

@@ -14,14 +14,14 @@ from numpy.typing import NDArray
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.names import normalize_name
 from dpsplit.feed.count_copies import read_class_sets
-from dpsplit.feed.count_records import Records, join_records
+from dpsplit.feed.count_records import Records, compute_layout_id, join_records
 from dpsplit.feed.count_tables import RecordReader
 from dpsplit.feed.hourly.files import HourlyDirectory, get_shard
 from dpsplit.feed.hourly.plans import QueryPlan, plan_query
 from dpsplit.feed.hourly.scans import sum_periods
 from dpsplit.protocol import count_messages
-from dpsplit.protocol.camera_layout import DIRECTIONS, MAX_ZONE_COUNT
-from dpsplit.protocol.codec import decode_message
+from dpsplit.protocol.camera_layout import DIRECTIONS, MAX_ZONE_COUNT, CameraLayout
+from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.control_room_messages import CountsRequest, CountsResponse
 from dpsplit.protocol.count_messages import FLAGS, KIND_MASK, SECONDS_KIND, SERIES_COUNT, ZONE_KIND, ShapeNames
 from dpsplit.protocol.count_sums import (
@@ -41,6 +41,7 @@ _PAGE_VALUE_COUNT = 400_000
 _PAGE_CAMERA_HOUR_COUNT = 2000
 _BATCH_CAMERA_HOUR_COUNT = 400  # whose records stay in the processor's cache
 _TYPICAL_SERIES_COUNT = 16
+_EMPTY_NAMES = count_messages.get_shape_names(CameraLayout())
 # A record belongs to one row, so visits take their time from a copy of the occupancy, under this unused offset.
 _VISIT_TIME_OFFSET = count_messages.get_zone_series(MAX_ZONE_COUNT, 0) - count_messages.get_zone_series(0, 0)
 
@@ -119,9 +120,10 @@ def check_boundaries(boundaries: Sequence[int]) -> NDArray[np.int64]:
 def list_cameras(
     connection: sqlite3.Connection, first_device_id: str = "", count: int = -1, device_ids: list[str] | None = None
 ) -> list[str]:
-    """Return, in order, up to `count` of the cameras that have had a layout. `device_ids` restricts them."""
+    """Return, in order, up to `count` of the cameras that have had a layout or a state. `device_ids` restricts them."""
     condition = "" if device_ids is None else "AND device_id IN (SELECT value FROM json_each(:device_ids))"
-    selection = f"SELECT DISTINCT device_id FROM layouts WHERE device_id >= :first {condition} ORDER BY 1 LIMIT :count"
+    tables = (f"SELECT device_id FROM {name} WHERE device_id >= :first {condition}" for name in ("layouts", "cameras"))
+    selection = f"{' UNION '.join(tables)} ORDER BY 1 LIMIT :count"
     parameters = {"first": first_device_id, "count": count, "device_ids": json.dumps(device_ids)}
     (text,) = connection.execute(f"SELECT json_group_array(device_id) FROM ({selection})", parameters).fetchone()
     return sorted(json.loads(text))
@@ -197,6 +199,11 @@ def _read_layouts(connection: sqlite3.Connection, device_ids: list[str]) -> dict
     (text,) = connection.execute(query, [json.dumps(device_ids)]).fetchone()
     for device_id, is_current, layout_id, names in sorted(json.loads(text)):
         layouts.setdefault(device_id, []).append((layout_id, bytes.fromhex(names), is_current))
+    for device_id in device_ids:
+        items = layouts.setdefault(device_id, [])
+        if not (items and items[0][2]):  # no operator has drawn on this camera, and its tracks still have missing time
+            empty_id = compute_layout_id(device_id, _EMPTY_NAMES)
+            items[:] = [(empty_id, encode_message(_EMPTY_NAMES), 1), *(item for item in items if item[0] != empty_id)]
     return layouts
 
 

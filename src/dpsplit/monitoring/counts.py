@@ -29,6 +29,7 @@ from dpsplit.transport.runtime import Runtime
 
 _DAY_MINUTES = 1440
 _UNIT_MINUTES = {"m": 1, "min": 1, "h": 60, "d": 1440, "w": 10_080}
+_LOST_PLUS_PATTERN = re.compile(r"(T[0-9:.]+) ([0-9]{2}:[0-9]{2})$")  # a URL's unescaped + arrives as a space
 _FORMULA_PREFIXES = ("=", "+", "-", "@")
 
 TimeZone = datetime.tzinfo | None  # None stands for the machine's
@@ -145,9 +146,8 @@ def _get_local_time(minute: int, time_zone: TimeZone) -> datetime.datetime:
 
 def _find_midnight(date: datetime.date, time_zone: TimeZone) -> int:
     """Return the first minute whose local date is `date` or later. A zone may skip or repeat its midnight."""
-    candidates = (
-        int(datetime.datetime.combine(date, datetime.time(fold=fold), time_zone).timestamp() // 60) for fold in (0, 1)
-    )
+    midnights = (datetime.datetime.combine(date, datetime.time(fold=fold), time_zone) for fold in (0, 1))
+    candidates = (math.ceil(midnight.timestamp() / 60) for midnight in midnights)
     return min(minute for minute in candidates if _get_local_time(minute, time_zone).date() >= date)
 
 
@@ -166,7 +166,7 @@ def _parse_time(name: str, text: str, next_minute: int, time_zone: TimeZone) -> 
         elif re.fullmatch(r"[0-9]{12,14}", text.strip()):  # milliseconds, as Grafana sends them
             minute = int(text) / 60_000
         else:
-            time = datetime.datetime.fromisoformat(text.strip().upper())
+            time = datetime.datetime.fromisoformat(_LOST_PLUS_PATTERN.sub(r"\1+\2", text.strip().upper()))
             minute = time.replace(tzinfo=time.tzinfo or time_zone).timestamp() / 60
     except (ValueError, OverflowError):
         minute = -1

@@ -9,6 +9,7 @@ from multidict import MultiMapping
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.monitoring.count_reports import MAX_GROUP_KEY_COUNT
 from dpsplit.protocol.control_room_messages import EventKind
+from dpsplit.protocol.identity import NAME_PATTERN
 
 _BOOLEAN_VALUES = {"true": True, "false": False}
 _TIME_TEXT = "An ISO 8601 time, Unix seconds or milliseconds, or an age such as 7d."
@@ -21,21 +22,23 @@ class Parameter(NamedTuple):
     description: str
     example: object = None
     choices: tuple[str, ...] = ()
+    item_pattern: str = "."  # only describes a repeated one; the query checks it, with a clearer message
 
     def build_schema(self) -> dict[str, Any]:
         if isinstance(self.default, tuple):
-            return {"type": "array", "items": {"type": "string"}}
+            return {"type": "array", "items": {"type": "string", "pattern": self.item_pattern}}
         if self.choices:
             return {"type": "string", "enum": [self.default, *self.choices]}
         return {"type": "boolean" if isinstance(self.default, bool) else "string", "default": self.default}
 
 
 _SELECTION_PARAMETERS = {
-    "device": Parameter((), "Only these cameras."),
+    "device": Parameter((), "Only these cameras.", item_pattern=NAME_PATTERN.replace(r"\Z", "$")),
     "label": Parameter(
         (),
         "KEY=VALUE. A camera needs one of the given values of every given key. An empty value stands for no label.",
         ["district=north"],
+        item_pattern="^[^=]+=",
     ),
 }
 COUNT_PARAMETERS = _SELECTION_PARAMETERS | {

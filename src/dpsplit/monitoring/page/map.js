@@ -18,7 +18,7 @@ const PAN_STEPS = { ArrowLeft: [60, 0], ArrowRight: [-60, 0], ArrowUp: [0, 60], 
 // In the order of drawing, so that an alert is never hidden. Alerts are also larger, for those who cannot tell the colours.
 const STATES = new Map([
   ["revoked", { label: "Revoked", color: "--border", size: 1 }],
-  ["never_seen", { label: "Never seen", color: "--muted", size: 1 }],
+  ["never_seen", { label: "Never seen", color: "--muted", size: 0.7 }],
   ["normal", { label: "No alert", color: "--good", size: 1 }],
   ["alert", { label: "With an alert", color: "--bad", size: 1.5 }],
 ]);
