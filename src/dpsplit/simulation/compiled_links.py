@@ -44,7 +44,7 @@ _REQUEST_HEADER_BYTES = REQUEST_STRUCT.size
 _REPLY_HEADER_BYTES = REPLY_STRUCT.size
 _RELEASE_KIND = Kind.RELEASE.value
 _HEARTBEAT_KIND = Kind.HEARTBEAT.value
-_MAX_EVENT_EXIT_COUNT = 8
+_MAX_EVENT_EXIT_COUNT = 16  # of an event, with the timers before it
 _pack_request = build_packer(REQUEST_STRUCT)
 _unpack_request = build_unpacker(REQUEST_STRUCT, RequestHeader)
 
@@ -56,7 +56,7 @@ class Exit(enum.IntEnum):
     REPLY = 2  # value: the channel's address; content: the plaintext
     # The device stays compiled.
     SAMPLE = 3  # value: the frame index; content: the request; with the clean cells
-    SCAN = 4  # content: a request that may hold the canary
+    SCAN = 4  # content: a plaintext that may hold the canary
     RESERVE = 5
     MOVE_WINDOW = 6
 
@@ -241,6 +241,11 @@ class CompiledLinks(FlatObject):
         self.exits[self.exit_count - 1]["size"] = len(content)
         copy_items(self.exit_contents[self.exit_count - 1], content)
 
+    def _scan_message(self, device: CompiledDevice, plaintext: Bytes) -> None:
+        if is_suspect(plaintext):
+            self._add_exit(Exit.SCAN, device, 0.0, 0)
+            self._attach_content(plaintext)
+
     def _is_link_plain(self, device: CompiledDevice, route: Route, now_s: float) -> bool:
         """Return whether the simulated link has no fault, and the device's history has room for an event."""
         has_fault = self.fault_values[self.fault_index] or self.fault_values[route.fault_index]
@@ -296,9 +301,7 @@ class CompiledLinks(FlatObject):
         if device.release_counter.count_release(slot.digest_prefix):
             self._add_exit(Exit.SAMPLE, device, now_s, frame_index)
             self._attach_content(request)
-        if is_suspect(request):
-            self._add_exit(Exit.SCAN, device, now_s, 0)
-            self._attach_content(request)
+        self._scan_message(device, request)
         if machine.needs_reservation(slot):
             self._add_exit(Exit.RESERVE, device, now_s, 0)
         if device.writer.is_near_end:
@@ -338,10 +341,11 @@ class CompiledLinks(FlatObject):
             is_known = header.sequence > 0 and header.latest_version == route.latest_version
             is_routine = header.kind == _HEARTBEAT_KIND and is_known and device.can_check
         is_routine = is_routine and sessions.is_routine_header(session, header)
-        if not (is_routine and self._is_link_plain(device, route, now_s)) or is_suspect(plaintext):
+        if not (is_routine and self._is_link_plain(device, route, now_s)):
             return False
         body = plaintext[_REPLY_HEADER_BYTES:]
         device.writer.append_reply(now_s, route.recorded_id, header, body)
+        self._scan_message(device, plaintext)
         session.receive_header(header, now_s)
         if header.kind == _RELEASE_KIND:
             session.score_reply(slot, header, now_s)
@@ -405,9 +409,7 @@ class CompiledLinks(FlatObject):
         if session.is_heartbeat_due(now_s):
             header = session.start_control_message(_HEARTBEAT_KIND, now_s)
             request = self._send_request(device, route, header, device.payloads[0, :0], now_s)
-            if is_suspect(request):
-                self._add_exit(Exit.SCAN, device, now_s, 0)
-                self._attach_content(request)
+            self._scan_message(device, request)
 
 
 _cast_links = build_cast(CompiledLinks)

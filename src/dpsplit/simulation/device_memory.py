@@ -9,6 +9,7 @@ import ctypes
 import gc
 import os
 import statistics
+import sys
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -47,6 +48,7 @@ _REPETITION_COUNT = 12
 RELEASE_EVENTS = ("model_activated", "upload_sent")
 _COLLECTION_THRESHOLD = 20_000  # of new objects; the default would trace each frame's objects while they wait
 _SHARED_THREAD_COUNT = 4  # further threads would only compete with the frames for the interpreter's lock
+_SWITCH_INTERVAL_S = 0.0005  # after each system call, the event loop can wait this long for such a thread
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 
 _c_library = ctypes.CDLL(None, use_errno=True)
@@ -128,6 +130,7 @@ def prepare_shared_process() -> None:
     """
     os.fsync = lambda descriptor: None  # type: ignore[assignment]
     files.open_file_atomically = _open_unshared_file  # type: ignore[assignment]
+    sys.setswitchinterval(_SWITCH_INTERVAL_S)
     gc.set_threshold(_COLLECTION_THRESHOLD)
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_SHARED_THREAD_COUNT))
 
