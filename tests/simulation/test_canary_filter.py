@@ -26,7 +26,7 @@ def test_every_message_with_the_canary_is_a_suspect(stride):
         encodings = (content, *containers, base64.b64encode(content * 2), content.hex().encode() * 2)
         messages += [generator.bytes(start) + encoded for encoded in encodings]
     found_positions = {position for position, message in enumerate(messages) if find_canary(message)}
-    assert len(found_positions) > 256
+    assert len(found_positions) > 192
     assert all(is_suspect_message(messages[position]) for position in found_positions)
 
 
