@@ -78,7 +78,9 @@ def test_growing_queue_shows_the_capacity_at_once(estimator, excess_count, stall
         estimator.record_queue(1000, excess_count, now_s)
         estimator.record_batch(duration_s, 0.002)
         now_s += duration_s
-    assert estimator.frame_duration_s == pytest.approx(expected_duration_s, rel=0.1)
+    assert estimator.compute_max_frame_rate(now_s) == pytest.approx(1 / expected_duration_s, rel=0.1)
+    assert estimator.frame_duration_s == pytest.approx(1e-4, rel=0.1)
+    assert estimator.compute_max_frame_rate(now_s + 5) == 1 / estimator.frame_duration_s
     assert estimator.is_saturated(now_s) == (excess_count > 0)
 
 

@@ -176,7 +176,7 @@ class Worker:
             idle_reasons={table.sessions[index].device_id: reason for index, reason in idle_reasons.items()},
             frame_rate=frame_rate,
             late_percent=int(np.median(table.records["late_percent"][active_ids])) if len(active_ids) else 0,
-            max_frame_rate=1 / service.load.frame_duration_s,
+            max_frame_rate=service.load.compute_max_frame_rate(now_s),
             spare_frame_rate=service.load.compute_spare_frame_rate(frame_rate, now_s),
             slowness=service.load.describe_slowness(now_s),
         )
