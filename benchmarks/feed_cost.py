@@ -58,7 +58,7 @@ import numpy as np
 import psutil
 import uvloop
 from tests.support.broker import serve_broker, subscribe_to_topic
-from tests.support.control_room import ControlRoom, poll_until, run_edge_feed
+from tests.support.control_room import DEFAULT_ROLES, ControlRoom, poll_until, run_edge_feed
 
 FPS = 15
 SKEW = 0.5
@@ -447,10 +447,12 @@ async def measure_fleet(directory: Path, options: argparse.Namespace) -> dict[st
             [options.history_hours] * len(paths),
         )
         await asyncio.to_thread(list, executor.map(fill_history, *arguments))
-    async with serve_broker(room, directory), room.run_servers():
+    async with serve_broker(room, directory), room.run_servers(DEFAULT_ROLES[:2]):
         async with open_operator_client(room.operator) as client:
             plan = build_default_plan(room.configuration)
             await client.enroll_devices({name: Enrollment(secrets.token_bytes(32), plan) for name in device_ids})
+        await asyncio.gather(*(room.start_server(name=name) for name in partitions))
+        print("enrolled", file=sys.stderr)
         start_s = time.monotonic()
         await apply_layouts(room.operator, dict.fromkeys(device_ids, LAYOUT))
         metrics: dict[str, Any] = {"import_lines_s": round(time.monotonic() - start_s, 1)}

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from dpsplit.common.errors import UnavailableError
+from dpsplit.configuration.deployment import load_configuration
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.feed import count_records, database
 from dpsplit.feed.count_writer import CountWriter
@@ -72,8 +73,7 @@ async def wait_for_answer(room: ControlRoom, service: Endpoint, request: CountsR
 
 
 async def measure_copies(directory: Path, options: argparse.Namespace) -> dict[str, Any]:
-    room = ControlRoom(directory, service_names=("feed", "second"))
-    first, second = room.configuration.feed_services
+    room = ControlRoom(directory)
     path, device_ids = (
         directory / "data/feed/feed" / database.FILE_NAME,
         [f"c{index}" for index in range(options.cameras)],
@@ -92,13 +92,14 @@ async def measure_copies(directory: Path, options: argparse.Namespace) -> dict[s
         start_s = time.monotonic()
         result = await room.run_command("backup", "daily", "--base", "base", "--json")
         metrics |= {"backup_s": round(time.monotonic() - start_s, 1), "backup_mb": result["size_bytes"] // 10**6}
+        await room.run_command("feed", "init", "--name", "second")
+        second = load_configuration(directory).feed_services[1]
         await room.start_server(name="second")
         start_s = time.monotonic()
         for name, start_hour in ("newest_hour_s", hours[-1]), ("full_hours_s", hours[0]), ("all_hours_s", oldest_hour):
             await wait_for_answer(room, second, CountsRequest([60 * start_hour, 60 * end_hour], device_ids[1]))
             metrics[name] = round(time.monotonic() - start_s, 1)
         metrics["rebuild_s_per_full_hour"] = round(metrics["full_hours_s"] / len(hours), 2)
-        await room.kill_server(name=first.name)
         requests = [CountsRequest([60 * hours[0], 60 * end_hour], device_ids[index]) for index in sample_indexes]
         counts = [await wait_for_answer(room, second, request) for request in requests]
     return metrics | {"wrong_camera_count": int((totals[sample_indexes] != counts).sum())}

@@ -186,11 +186,14 @@ class MemoryStore:
         self.entries |= {key: Entry(value, self._revision) for key, value in transaction.puts.items()}
         return self._revision
 
+    async def scan_prefix(self, prefix):
+        return {key: entry for key, entry in self.entries.items() if key.startswith(prefix)}
+
     def list_changes(self):
         return {key: entry for key, entry in self.entries.items() if key.startswith(camera_setups.CHANGE_PREFIX)}
 
 
-@pytest.mark.parametrize("first_entries", [{}, {"feed/changes/0": Entry(b"an earlier token", 1)}])
+@pytest.mark.parametrize("first_entries", [{}, {"feed/changes/-0": Entry(b"an earlier token", 1)}])
 async def test_the_history_of_changes_names_the_changed_cameras_or_none(monkeypatch, first_entries):
     async def change_layouts(device_ids, layout):
         await camera_setups.change_cameras(store, "ana", ChangeRequest(dict.fromkeys(device_ids, layout)), {}, 0)
@@ -208,6 +211,17 @@ async def test_the_history_of_changes_names_the_changed_cameras_or_none(monkeypa
     assert camera_setups.find_changed_devices(second, first) is None  # a restore
     third = await change_layouts([f"camera-{index}" for index in range(100)], CameraLayout(LAYOUT.lines))
     assert camera_setups.find_changed_devices(second, third) is None
+
+
+async def test_a_partition_reads_the_changes_of_exactly_those_that_overlap_it():
+    store = MemoryStore()
+    partitions = [Partition(index, count) for count in (1, 2, 4, 8) for index in range(count)]
+    for partition in partitions:
+        request = ChangeRequest({f"{partition.index}-of-{partition.count}": LAYOUT})
+        await camera_setups.change_cameras(store, "ana", request, {}, 0, partition)
+    for partition in partitions:
+        device_ids = camera_setups.find_changed_devices({}, await camera_setups.read_change_entries(store, partition))
+        assert device_ids == {f"{item.index}-of-{item.count}" for item in partitions if item.overlaps(partition)}
 
 
 def get_path(service):

@@ -1,6 +1,7 @@
 """The accountant's read-only procedures: the list of devices, and the summary of the fleet."""
 
 import asyncio
+import itertools
 import time
 
 from msgspec.structs import replace
@@ -38,10 +39,11 @@ class FleetReader:
         else:
             after_key = records.get_account_key(request.after_device_id)
             entries, is_last = await self._store.read_page(records.ACCOUNT_PREFIX, after_key)
+        device_ids = [key.removeprefix(records.ACCOUNT_PREFIX) for key in entries]
+        entries = dict(itertools.compress(entries.items(), map(request.partition.has_device, device_ids)))
         configuration = self._runtime.configuration
-        return DevicePage(
-            [build_device_record(account, configuration) for account in records.decode_entries(entries)], is_last
-        )
+        device_records = [build_device_record(account, configuration) for account in records.decode_entries(entries)]
+        return DevicePage(device_records, is_last, device_ids[-1] if device_ids else "")
 
     async def get_fleet_summary(self, caller: Identity, request: Empty) -> SummaryResponse:
         if self._scan is None or (self._scan.done() and time.monotonic() > self._summary_expires_at_s):

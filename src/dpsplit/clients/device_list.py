@@ -5,9 +5,10 @@ from collections.abc import Sequence
 
 from dpsplit.common.errors import UnavailableError
 from dpsplit.protocol import account_messages
-from dpsplit.protocol.account_messages import DeviceRecord, FleetSummary, ListDevicesRequest
+from dpsplit.protocol.account_messages import DevicePage, DeviceRecord, FleetSummary, ListDevicesRequest
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
+from dpsplit.protocol.partitions import ALL_CAMERAS, Partition
 from dpsplit.transport.rpc_client import ReplicaClient
 from dpsplit.transport.runtime import Runtime
 
@@ -15,19 +16,22 @@ _REQUEST_TIMEOUT_S = 15
 _SUMMARY_TIMEOUT_S = 300
 
 
-async def fetch_device_records(runtime: Runtime, device_ids: Sequence[str] | None = None) -> list[DeviceRecord]:
-    """Return the records of `device_ids`, which must be enrolled, or those of all devices in name order."""
+async def fetch_device_records(
+    runtime: Runtime, device_ids: Sequence[str] | None = None, partition: Partition = ALL_CAMERAS
+) -> list[DeviceRecord]:
+    """Return the records of `device_ids`, which must be enrolled, or those of all of `partition` in name order."""
     accountants = ReplicaClient(runtime.client, runtime.fleet.get_endpoints(Role.ACCOUNTANT))
     records: list[DeviceRecord] = []
 
-    async def fetch_page(request: ListDevicesRequest) -> bool:
+    async def fetch_page(request: ListDevicesRequest) -> DevicePage:
         page = await accountants.call_method(account_messages.LIST_DEVICES, request, timeout_s=_REQUEST_TIMEOUT_S)
         records.extend(page.records)
-        return not page.is_last
+        return page
 
     if device_ids is None:
-        while await fetch_page(ListDevicesRequest(records[-1].device_id if records else "")):
-            pass
+        page = DevicePage([], is_last=False)
+        while not page.is_last:
+            page = await fetch_page(ListDevicesRequest(page.last_device_id, partition=partition))
     else:
         page_size = account_messages.MAX_NAMED_DEVICE_COUNT
         for start in range(0, len(device_ids), page_size):

@@ -15,7 +15,7 @@ from dpsplit.store.interface import Store
 from dpsplit.store.records import decode_record
 
 _POLL_INTERVAL_S = 1.0
-_PAUSE_FACTOR = 2  # during an import, the same entries are read again and again
+_PAUSE_FACTOR = 9  # during an import, the same entries are read again and again
 # An entry's key has the time at which its request began, on any service. The next start copies an entry that is later.
 _MAX_COMMIT_DELAY_S = 300
 
@@ -48,7 +48,7 @@ class ActionCopies:
             while has_written:  # a write fails if it meets another change
                 entries = await self._store.scan_prefix(ACTION_PREFIX)
                 has_written = await restore_entries(
-                    self._store, copies, entries, self._service_name, state.get_time_s()
+                    self._store, copies, entries, self._service_name, state.get_time_s(), state.partition
                 )
 
     async def _save_new_actions(self) -> None:

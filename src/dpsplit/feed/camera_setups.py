@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import secrets
 from collections.abc import Mapping, Sequence
 from typing import Any, Literal
@@ -14,17 +15,20 @@ from dpsplit.common.tasks import run_concurrently
 from dpsplit.protocol.account_messages import OperatorAction, check_reason
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.control_room_messages import AlertKind, ChangeRequest
+from dpsplit.protocol.partitions import ALL_CAMERAS, Partition
 from dpsplit.store.interface import ABSENT_REVISION, MAX_VALUE_BYTES, Entry, Store, Transaction
 from dpsplit.store.records import decode_record, encode_record, read_record, verify_checksum
 
 CAMERA_PREFIX = "feed/cameras/"
 ACTION_PREFIX = "feed/actions/"
 LAYOUT_ACTION = "set_lines_and_zones"
-# Each change of a camera rewrites one of a few keys, which services poll. A single key would serialise the changes.
+# Each change rewrites the next of its partition's keys, which services poll. A single key would serialise the changes.
 CHANGE_PREFIX, _CHANGE_KEY_COUNT = "feed/changes/", 64
 _MAX_HISTORY_DEVICE_COUNT = 64  # per key
 _TRANSACTION_CAMERA_COUNT = 16  # the largest layouts then fit one entry of the log
 _CONCURRENT_TRANSACTION_COUNT = 8
+
+_key_indexes = itertools.count(secrets.randbelow(_CHANGE_KEY_COUNT))
 
 
 class CameraSetup(Struct):
@@ -44,6 +48,20 @@ class _History(Struct):
     """The value of a key of CHANGE_PREFIX."""
 
     changes: list[_Change]  # its latest, oldest first
+
+
+def _get_change_prefix(partition: Partition) -> str:
+    """The bits of the index follow, lowest first, so the keys of a partition's parts have its prefix too."""
+    return CHANGE_PREFIX + "".join(str(partition.index >> bit & 1) for bit in range(partition.count.bit_length() - 1))
+
+
+async def read_change_entries(store: Store, partition: Partition) -> dict[str, Entry]:
+    """Return the keys of CHANGE_PREFIX that the services of any overlapping partition write."""
+    prefix = _get_change_prefix(partition)
+    prefixes = [prefix, *(f"{prefix[:length]}-" for length in range(len(CHANGE_PREFIX), len(prefix)))]
+    return {
+        key: entry for part in await asyncio.gather(*map(store.scan_prefix, prefixes)) for key, entry in part.items()
+    }
 
 
 def find_changed_devices(old_entries: Mapping[str, Entry], new_entries: Mapping[str, Entry]) -> set[str] | None:
@@ -72,9 +90,9 @@ def _decode_changes(key: str, entry: Entry | None) -> list[_Change]:
         return [_Change(entry.value, [])]
 
 
-async def _commit_change(store: Store, revisions: dict[str, int], puts: dict[str, bytes]) -> bool:
+async def _commit_change(store: Store, partition: Partition, revisions: dict[str, int], puts: dict[str, bytes]) -> bool:
     """Return False if a key of `revisions` has changed, or another change has taken the same key of CHANGE_PREFIX."""
-    key = f"{CHANGE_PREFIX}{secrets.randbelow(_CHANGE_KEY_COUNT)}"
+    key = f"{_get_change_prefix(partition)}-{next(_key_indexes) % _CHANGE_KEY_COUNT}"
     entry = await store.get_entry(key)
     device_ids = [item.removeprefix(CAMERA_PREFIX) for item in puts if item.startswith(CAMERA_PREFIX)]
     changes = [*_decode_changes(key, entry), _Change(secrets.token_bytes(8), device_ids)]
@@ -122,15 +140,20 @@ async def read_revisions(store: Store, device_ids: Sequence[str]) -> dict[str, i
     return {name: entry.revision if entry else ABSENT_REVISION for name, entry in zip(device_ids, entries, strict=True)}
 
 
-async def record_move(store: Store, device_id: str, moved_at_s: float) -> bool:
+async def record_move(store: Store, device_id: str, moved_at_s: float, partition: Partition) -> bool:
     """Set `moved_at_s` in the device's setup. Return False if a concurrent change prevented that."""
     setup, revision = await read_record(store, key := CAMERA_PREFIX + device_id, CameraSetup)
     content = encode_record(msgspec.structs.replace(setup or CameraSetup(), moved_at_s=moved_at_s))
-    return await _commit_change(store, {key: revision}, {key: content})
+    return await _commit_change(store, partition, {key: revision}, {key: content})
 
 
 async def change_cameras(
-    store: Store, operator: str, request: ChangeRequest, alerts: Mapping[str, Sequence[AlertKind]], now_s: float
+    store: Store,
+    operator: str,
+    request: ChangeRequest,
+    alerts: Mapping[str, Sequence[AlertKind]],
+    now_s: float,
+    partition: Partition = ALL_CAMERAS,
 ) -> list[str]:
     """Set the layouts of `request`, acknowledge `alerts`, log both, and return the devices that changed."""
     check_reason(request.reason)
@@ -162,7 +185,7 @@ async def change_cameras(
             if changes:
                 puts |= build_action_put(operator, name, request.reason, changes, now_s)
         revisions = {key: revision for key, (_, revision) in zip(keys, records, strict=True)}
-        if puts and not await _commit_change(store, revisions, puts):
+        if puts and not await _commit_change(store, partition, revisions, puts):
             return await change_group(device_ids)
         return layout_changes.keys() | alert_changes.keys()
 
@@ -201,7 +224,12 @@ def _split_large_action(key: str, content: bytes) -> dict[str, bytes]:
 
 
 async def restore_entries(
-    store: Store, copies: Mapping[str, bytes], entries: Mapping[str, Entry], service_name: str, now_s: float
+    store: Store,
+    copies: Mapping[str, bytes],
+    entries: Mapping[str, Entry],
+    service_name: str,
+    now_s: float,
+    partition: Partition = ALL_CAMERAS,
 ) -> bool:
     """Write the `copies` that the store's `entries` lack or have in an older state. Return whether there were any."""
     copies = dict(part for key, content in copies.items() for part in _split_large_action(key, content).items())
@@ -223,5 +251,5 @@ async def restore_entries(
         layouts = {key.removeprefix(CAMERA_PREFIX): lost[key].layout for key in puts if lost[key].changed_at_s}
         if changes := {device_id: _describe_layout(layout) for device_id, layout in layouts.items()}:
             puts |= build_action_put(service_name, "restore_lines_and_zones", "", changes, now_s)
-        await _commit_change(store, revisions, puts)
+        await _commit_change(store, partition, revisions, puts)
     return bool(lost)

@@ -248,12 +248,16 @@ class CameraTable:
         self._updated_at_s = now_s
         is_resuming, max_expiry_s = self.is_resuming(now_s), now_s + EXPIRY_WARNING_DAYS * _DAY_S
         self._save_due_records(now_s)
+        min_release_s = now_s - SILENCE_TIMEOUT_S
+        max_summary_s = now_s + LIVENESS_INTERVAL_S
         for device_id, camera in self.cameras.items():
             record, account = camera.record, camera.account
+            if camera.state == "offloading":
+                is_unchanged = min_release_s < record.last_release_time_s and record.summary_time_s <= max_summary_s
+            else:
+                is_unchanged = camera.state == "never_seen" and not camera.is_outdated
             if (
-                camera.state == "offloading"
-                and now_s - SILENCE_TIMEOUT_S < record.last_release_time_s
-                and record.summary_time_s <= now_s + LIVENESS_INTERVAL_S
+                is_unchanged
                 and not (camera.flag_times_s or record.alert_times_s or camera.acknowledged_at_s or record.moved_at_s)
                 and not (account and (account.certificate_expires_at_s or max_expiry_s) < max_expiry_s)
             ):

@@ -62,6 +62,7 @@ _MAX_EDGE_WAIT_S = 2 * DEFAULT_TIMEOUT_S + 0.5  # a slow edge's running poll, an
 # The size and timeout of a read. A large one hides an edge's delay; a short one soon shows that an edge is down.
 _POLL_LIMITS, _BACKLOG_LIMITS = (2**16, DEFAULT_TIMEOUT_S), (2**20, 15)
 _PEER_INTERVAL_S = 1
+_ABSENT_EDGE_INTERVAL_S = 1
 _PAGE_TIMEOUT_S = 10
 _OPEN_MINUTE_DURATION_S = 75
 _MAX_PEER_POLL_AGE_S = 10
@@ -331,6 +332,8 @@ class CatchUp:
             except DpsplitError as error:
                 progress.is_reachable, progress.remaining_count, progress.error = False, 0, str(error)
                 self._edge_failed_at_s = time.monotonic()
+                if start_s > progress.answered_at_s + _MAX_PEER_POLL_AGE_S:
+                    next_poll_s = start_s + _ABSENT_EDGE_INTERVAL_S
                 if tail and await self._submit_reports(endpoint.name, tail):
                     tail = b""
             else:

@@ -422,7 +422,7 @@ class _FeedService:
             for name in request.acknowledged_device_ids
         }
         changed_ids = await camera_setups.change_cameras(
-            self._store, operator, request, alerts, self._state.get_time_s()
+            self._store, operator, request, alerts, self._state.get_time_s(), self._state.partition
         )
         if alerts:
             await self._setups.read_setups()
@@ -479,8 +479,7 @@ class _FeedService:
             await self._read_accounts(unknown_ids)
 
     async def _read_accounts(self, device_ids: list[str] | None) -> None:
-        accounts = await fetch_device_records(self._runtime, device_ids)
-        accounts = [account for account in accounts if self._state.partition.has_device(account.device_id)]
+        accounts = await fetch_device_records(self._runtime, device_ids, self._state.partition)
         await self._thread.run_function(lambda: self._table.set_accounts(accounts, self._state.get_time_s()))
 
     async def _follow_accounts(self) -> NoReturn:

@@ -16,9 +16,9 @@ from dpsplit.common.tasks import run_concurrently
 from dpsplit.feed.action_copies import ActionCopies
 from dpsplit.feed.camera_setups import (
     CAMERA_PREFIX,
-    CHANGE_PREFIX,
     CameraSetup,
     find_changed_devices,
+    read_change_entries,
     record_move,
     restore_entries,
 )
@@ -80,9 +80,9 @@ class SetupFollower:
         """Return the current setups of the partition. With `can_defer`, a read of all may be left to a later call."""
         async with self._lock:
             start_s = time.monotonic()
-            change_entries = await self._store.scan_prefix(CHANGE_PREFIX)
+            change_entries = await read_change_entries(self._store, self._partition)
             device_ids = None
-            if self._change_entries is not None:
+            if self._change_entries is not None and (self.is_current or change_entries):  # an outage may be a restore
                 device_ids = find_changed_devices(self._change_entries, change_entries)
             if device_ids is None and can_defer and start_s < self._next_scan_s:
                 self.read_count += 1
@@ -129,7 +129,7 @@ class SetupFollower:
         self._unshared_moves |= await self._thread.run_function(self._thread.state.table.take_new_moves)
         for device_id, moved_at_s in list(self._unshared_moves.items()):
             is_stored = moved_at_s <= self._setups.get(device_id, CameraSetup()).moved_at_s
-            if is_stored or await record_move(self._store, device_id, moved_at_s):
+            if is_stored or await record_move(self._store, device_id, moved_at_s, self._partition):
                 del self._unshared_moves[device_id]
 
     async def _read_contents(self) -> dict[str, bytes]:
@@ -139,7 +139,9 @@ class SetupFollower:
             copies = await self._thread.run_function(lambda: dict(state.connection.execute(query)))
         while True:
             entries = await self._store.scan_prefix(prefix if copies else CAMERA_PREFIX)
-            if not await restore_entries(self._store, copies, entries, self._service_name, state.get_time_s()):
+            if not await restore_entries(
+                self._store, copies, entries, self._service_name, state.get_time_s(), self._partition
+            ):
                 return {key: entry.value for key, entry in entries.items() if self._is_own_key(key)}
 
     async def _read_changed_contents(self, device_ids: set[str]) -> dict[str, bytes]:

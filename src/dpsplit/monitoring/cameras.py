@@ -10,7 +10,7 @@ from typing import Any, Literal, NamedTuple
 import msgspec
 
 from dpsplit.clients.device_list import fetch_device_records
-from dpsplit.clients.feed_client import call_feed_service
+from dpsplit.clients.feed_client import call_feed_service, group_services, map_partitions
 from dpsplit.common.errors import ConflictError, InvalidInputError
 from dpsplit.common.files import read_bounded_file
 from dpsplit.pki.enrollment import check_name
@@ -24,6 +24,7 @@ from dpsplit.protocol.control_room_messages import (
     ChangeRequest,
     LayoutsRequest,
 )
+from dpsplit.protocol.partitions import Partition
 from dpsplit.transport.runtime import Runtime
 
 MAX_LAYOUT_FILE_BYTES = 64 * 2**20
@@ -129,10 +130,15 @@ async def apply_layouts(
         expected_layouts = {device_id: current_layouts.get(device_id, CameraLayout()) for device_id in device_ids}
         _check_export_is_current(layouts, expected_layouts, exported_digests)
         batch_size //= 2  # a request has two layouts per camera
-    changed_ids = []
-    for start in range(0, len(device_ids), batch_size):
-        batch = {device_id: layouts[device_id] for device_id in device_ids[start : start + batch_size]}
-        expected_batch = {device_id: expected_layouts[device_id] for device_id in batch if expected_layouts}
-        request = ChangeRequest(batch, reason=reason, expected_layouts=expected_batch)
-        changed_ids += await call_feed_service(runtime, CHANGE_CAMERAS, request)
-    return changed_ids
+
+    async def apply_partition(partition: Partition) -> list[str]:
+        changed_ids, own_ids = [], list(filter(partition.has_device, device_ids))
+        for start in range(0, len(own_ids), batch_size):
+            batch = {device_id: layouts[device_id] for device_id in own_ids[start : start + batch_size]}
+            expected_batch = {device_id: expected_layouts[device_id] for device_id in batch if expected_layouts}
+            request = ChangeRequest(batch, reason=reason, expected_layouts=expected_batch)
+            changed_ids += await call_feed_service(runtime, CHANGE_CAMERAS, request)
+        return changed_ids
+
+    parts = await map_partitions(group_services(runtime), apply_partition) if device_ids else []
+    return [device_id for part in parts for device_id in part]

@@ -8,6 +8,7 @@ from dpsplit.common.errors import InvalidInputError
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Count, Empty, Name
 from dpsplit.protocol.method import Method
+from dpsplit.protocol.partitions import ALL_CAMERAS, Partition
 
 MAX_REASON_LENGTH = 500
 MAX_NAMED_DEVICE_COUNT = 256
@@ -98,11 +99,13 @@ class ListDevicesRequest(Struct, frozen=True):
 
     after_device_id: Annotated[str, Meta(max_length=64)] = ""
     device_ids: Annotated[tuple[Name, ...], Meta(max_length=MAX_NAMED_DEVICE_COUNT)] = ()
+    partition: Partition = ALL_CAMERAS  # the page omits the other devices
 
 
 class DevicePage(Struct, frozen=True):
     records: list[DeviceRecord]
     is_last: bool
+    last_device_id: str = ""  # which may be an omitted one
 
 
 class BudgetTotals(Struct, frozen=True):
