@@ -43,8 +43,8 @@ def test_head_that_is_detected_within_its_body_is_not_identified():
     assert row["control_rate"] > 0.5
 
 
-@pytest.mark.xfail(reason="bug 1071: the head decides whether a near, still person is released", raises=OpenBugError)
-def test_release_of_a_person_in_the_background_does_not_depend_on_the_head():
+def measure_rate_spreads():
+    """Return, for three people in the background, the range of the cells per release over eight heads."""
     target = AuditTarget(load_graphs(), load_packaged_model(), get_profile("balanced"), {"face": render_faces(8)}, 0)
     spreads = []
     for clip in collect_doors([], seed=0, clip_count=3, duration_s=1 / 15)[0].clips:
@@ -55,5 +55,15 @@ def test_release_of_a_person_in_the_background_does_not_depend_on_the_head():
             build_observation(rows).emissions for (rows,) in detect_entries(target, still_clip, "camera", range(8))
         ]
         spreads.append(np.ptp([compute_sent_probabilities(each, 4).sum() for each in emissions]))
+    return spreads
+
+
+def test_faint_body_in_the_background_is_released_with_any_head():
+    assert measure_rate_spreads()[0] < 0.05
+
+
+@pytest.mark.xfail(reason="bug 1071: a head is released alone where the network finds no body", raises=OpenBugError)
+def test_release_of_a_person_in_the_background_does_not_depend_on_the_head():
+    spreads = measure_rate_spreads()
     with expect_open_bug():
         assert max(spreads) < 0.3

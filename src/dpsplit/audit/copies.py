@@ -67,10 +67,11 @@ def detect_entries(target: AuditTarget, appearance: Appearance, copy: Copy, inde
         for timestamp_s, pixels in frames:
             elapsed_s = timestamp_s - appearance.timestamps_s[0]
             if timestamp_s < 0:
-                detector.network.observe_frame(detector.build_input(pixels), elapsed_s)
+                candidates = detector.network.compute_candidates(detector.build_input(pixels), elapsed_s)
+                detector.closeups.measure_gains(candidates, target.model.spec, elapsed_s)
                 continue
             observation = next(methods)(pixels, timestamp_s=elapsed_s)
-            rows = np.column_stack([observation.candidates, observation.stillness])
+            rows = np.column_stack([observation.raised_candidates, observation.stillness])
             yield rows[rows[:, 4] > MIN_CANDIDATE_SCORE]
 
     return [list(detect_entry(frames)) for frames in _paste_entries(target, appearance, copy, indexes)]

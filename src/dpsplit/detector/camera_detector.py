@@ -1,6 +1,7 @@
 """All pixel work of one camera. Everything here derives from the clean frame, and stays on the device."""
 
 from dpsplit.detector.boxes import compute_local_boxes, fuse_reply
+from dpsplit.detector.closeups import CloseupMonitor
 from dpsplit.detector.drift import DriftProcess
 from dpsplit.detector.emission import Observation, draw_objects
 from dpsplit.detector.frames import Boxes, Pixels, get_planes
@@ -30,6 +31,7 @@ class CameraDetector:
         self._warp = SecretWarp(view)
         self._monitor = ViewMonitor(view)
         self._stillness = StillnessMonitor()
+        self.closeups = CloseupMonitor()
         self._drift = DriftProcess()
         self._shifter: CandidateShifter | None = None
         self._skipped_share = 0.0
@@ -88,6 +90,7 @@ class CameraDetector:
             self._latest_stillness,
             is_slow=self._skipped_share > _SLOW_SKIPPED_SHARE or self.network.name == "small",
             drift=self._drift.draw_drift(timestamp_s),
+            score_gains=self.closeups.measure_gains(candidates, self.model.spec, timestamp_s),
         )
 
     def draw_objects(self, observation: Observation) -> EmittedObjects:

@@ -80,10 +80,18 @@ class Observation:
     stillness: NDArray[np.float32] | float = 0.0  # by candidate, from 0 for a moving object to 1 for a standing one
     is_slow: bool = False  # the small network runs, or the network has recently skipped many frames
     drift: Drift = field(default_factory=NO_DRIFT.copy, repr=False)  # from the camera's `DriftProcess`
+    score_gains: NDArray[np.float32] | float = 0.0  # by candidate, from the camera's `CloseupMonitor`
+
+    @property
+    def raised_candidates(self) -> NDArray[np.float32]:
+        """The candidates with the scores by which they are emitted."""
+        candidates = np.array(self.candidates, float32)
+        candidates[:, 4] += self.score_gains
+        return candidates
 
     @functools.cached_property
     def emissions(self) -> Emissions:
-        return compute_emissions(self.candidates, self.stillness)
+        return compute_emissions(self.raised_candidates, self.stillness)
 
 
 @compile_inline
