@@ -128,7 +128,9 @@ async def has_service_names(room, expected_names):
 
 @pytest.mark.slow
 @requires_mosquitto
-async def test_every_answer_is_right_while_a_service_is_split_and_its_parts_fail(tmp_path):
+async def test_every_answer_is_right_while_a_service_is_split_and_its_parts_fail(tmp_path, monkeypatch):
+    monkeypatch.setattr("dpsplit.edge.reporting.publication_rights._PUBLISHER_TIMEOUT_S", 3)
+    ScriptedWorker().add_frames(WALK)  # a first call compiles for longer than a subscriber may be silent
     cut_names = set()
 
     def cut_services(handler):
@@ -205,7 +207,7 @@ async def test_every_answer_is_right_while_a_service_is_split_and_its_parts_fail
             return [(item["device_id"], item["sequence"]) for message in events for item in message["crossings"]]
 
         expected_event_count = sum(ledger.found.values()) - HISTORY_HOUR_COUNT * len(DEVICE_IDS)
-        await poll_until(lambda: asyncio.sleep(0, len(set(list_event_keys()))), expected_event_count.__eq__, 180)
+        await poll_until(lambda: asyncio.sleep(0, len(set(list_event_keys()))), expected_event_count.__eq__)
 
 
 async def test_commands_merge_the_partitions_that_one_serve_command_runs(tmp_path):

@@ -99,7 +99,7 @@ class CameraTable:
         for camera in self.cameras.values():
             camera.flag_times_s = {kind: now_s for kind in camera.record.alert_times_s if kind in FLAGS}
         self._state_counts = collections.Counter[CameraState](never_seen=len(records))
-        self._alerted_ids = {device_id for device_id, record in records.items() if record.alert_times_s}
+        self.alerted_ids = {device_id for device_id, record in records.items() if record.alert_times_s}
         self.changed_ids: set[str] = set()
         # Routine changes are stored in the order of the names, so that they share the database's pages.
         self._unsaved_ids: set[str] = set()
@@ -314,7 +314,7 @@ class CameraTable:
         device_ids = self._sorted_ids if request.device_ids is None else sorted(set(request.device_ids))
         if request.has_alert:
             device_ids = [
-                name for name in device_ids if name in self._alerted_ids and list_alert_kinds(self.cameras[name])
+                name for name in device_ids if name in self.alerted_ids and list_alert_kinds(self.cameras[name])
             ]
         for word in _split_search(request.search):
             device_ids = self._select_matches(device_ids, word)
@@ -326,14 +326,14 @@ class CameraTable:
     def list_moved_devices(self) -> dict[str | None, list[str]]:
         """Return, by edge, the cameras whose `moved` alert is not acknowledged."""
         device_ids: dict[str | None, list[str]] = {}
-        for device_id in self._alerted_ids:
+        for device_id in self.alerted_ids:
             camera = self.cameras[device_id]
             if "moved" in camera.record.alert_times_s and "moved" in list_alert_kinds(camera):
                 device_ids.setdefault(camera.record.edge, []).append(device_id)
         return device_ids
 
     def list_alerts(self) -> list[tuple[str, AlertKind]]:
-        return [(name, kind) for name in self._alerted_ids for kind in list_alert_kinds(self.cameras[name])]
+        return [(name, kind) for name in self.alerted_ids for kind in list_alert_kinds(self.cameras[name])]
 
     def count_cameras(self) -> tuple[dict[CameraState, int], dict[AlertKind, int]]:
         alert_counts = collections.Counter(kind for _, kind in self.list_alerts())
@@ -392,7 +392,7 @@ class CameraTable:
         if times_s != previous_times_s:
             self.changed_ids.add(device_id)
             self.changed_alert_ids.add(device_id)
-            (self._alerted_ids.add if times_s else self._alerted_ids.discard)(device_id)
+            (self.alerted_ids.add if times_s else self.alerted_ids.discard)(device_id)
 
     def _get_camera(self, device_id: str) -> Camera:
         if device_id not in self.cameras:

@@ -63,6 +63,7 @@ _MAX_EDGE_WAIT_S = 2 * DEFAULT_TIMEOUT_S + 0.5  # a slow edge's running poll, an
 _POLL_LIMITS, _BACKLOG_LIMITS = (2**16, DEFAULT_TIMEOUT_S), (2**20, 15)
 _PEER_INTERVAL_S = 1
 _ABSENT_EDGE_INTERVAL_S = 1
+_MAX_POLLS_PER_S = 200
 _PAGE_TIMEOUT_S = 10
 _OPEN_MINUTE_DURATION_S = 75
 _MAX_PEER_POLL_AGE_S = 10
@@ -361,7 +362,11 @@ class CatchUp:
                 if progress.is_reachable:
                     progress.read_at_s = start_s
                 self._signal_progress()
-                await asyncio.sleep(_GROUP_COMMIT_INTERVAL_S if progress.is_reachable else _POLL_INTERVAL_S)
+                # Every query asks every edge, so a steady stream of queries shares fewer polls.
+                pause_s = min(len(self._edges) / _MAX_POLLS_PER_S, _POLL_INTERVAL_S, next_poll_s - time.monotonic())
+                await asyncio.sleep(
+                    max(_GROUP_COMMIT_INTERVAL_S, pause_s) if progress.is_reachable else _POLL_INTERVAL_S
+                )
                 await wait_with_timeout(progress.is_queried.wait(), next_poll_s - time.monotonic())
 
     async def _follow_peer(self, peer: Endpoint) -> NoReturn:

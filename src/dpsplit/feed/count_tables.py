@@ -137,7 +137,8 @@ class RecordReader:
             rows = self._execute(query, [shard, 60 * self._start_hour, 60 * self._end_hour]).fetchall()
             records = count_records.join_records([join_intact_rows(rows)])
             hours = records["minute"] // 60
-            self._pending_records[key] = records.compress((hours >= self._start_hour) & (hours < self._end_hour))
+            is_selected = (hours >= self._start_hour) & (hours < self._end_hour)
+            self._pending_records[key] = records if is_selected.all() else records.compress(is_selected)
         return self._pending_records[key]
 
 

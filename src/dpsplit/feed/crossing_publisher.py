@@ -148,11 +148,8 @@ def _list_crossings(report: CountReport) -> list[FeedCrossing]:
     for index, class_set_index, series, track_id, time_s, incarnation, sequence in zip(
         *(column.tolist() for column in (*columns, streams["incarnation"], events["sequence"])), strict=True
     ):
-        device_id, names = _decode_camera(report.cameras[index])
+        device_id, names = decode_camera(report.cameras[index])
         line_index, class_index, direction_index = split_line_series(series)
         labels = names.lines[line_index], report.class_sets[class_set_index][class_index], DIRECTIONS[direction_index]
         crossings.append(FeedCrossing(device_id, *labels, track_id, time_s, incarnation, sequence))
     return crossings
-
-
-_decode_camera = functools.lru_cache(maxsize=2**19)(decode_camera)

@@ -13,7 +13,7 @@ from typing import Any
 from dpsplit.common.errors import DpsplitError
 from dpsplit.feed.count_tables import share_pending_records
 
-_MAX_BATCH_DURATION_S = 0.15
+_MAX_BATCH_DURATION_S = 0.4
 
 
 @dataclass(eq=False)

@@ -31,7 +31,7 @@ from dpsplit.store.records import decode_record
 
 _POLL_INTERVAL_S = 0.5
 _READS_PER_S = 20_000  # which limits how often all setups are read
-_TRANSACTION_SETUP_COUNT = 2000
+_TRANSACTION_SETUP_COUNT = 1000
 
 
 class SetupFollower:

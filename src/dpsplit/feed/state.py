@@ -164,7 +164,7 @@ class FeedState:
                     self.table.record_move(device_id, moved_at_s, self.get_time_s())
                     if moved_at_s < self.get_time_s() - _MAX_MOVE_DELAY_S:
                         late_moves.add((device_id, moved_at_s))
-                for device_id, flag, ended_at_s in list_flag_ends(stored.report):
+                for device_id, flag, ended_at_s in list_flag_ends(stored.report, self.table.alerted_ids):
                     self.table.end_flag(device_id, cast(AlertKind, flag), ended_at_s, self.get_time_s())
         self.counts.flag_moves(self.table.move_intervals)
         for device_id, moved_at_s in late_moves:

@@ -13,8 +13,10 @@ A count is a record of (series, total, peak) for one camera and minute:
 | an event    | tracks, visits or movements       | 0                                           |
 """
 
+import functools
 import secrets
 import zlib
+from collections.abc import Container
 from typing import Annotated, NamedTuple
 
 import numpy as np
@@ -141,6 +143,7 @@ def encode_camera(device_id: str, names: ShapeNames) -> bytes:
     return encode_message((device_id, names))
 
 
+@functools.lru_cache(maxsize=2**17)
 def decode_camera(content: bytes) -> tuple[str, ShapeNames]:
     return decode_message(content, tuple[Name, ShapeNames])
 
@@ -168,8 +171,11 @@ def get_flag_end_series(second: int) -> int:
     return FIRST_FLAG_END_SERIES + (second << 2)
 
 
-def list_flag_ends(report: CountReport) -> list[tuple[str, str, float]]:
-    """Return each device, flag and time by which the device had been without that flag for FLAG_HOLD_S."""
+def list_flag_ends(report: CountReport, device_ids: Container[str] | None = None) -> list[tuple[str, str, float]]:
+    """Return each device, flag and time by which the device had been without that flag for FLAG_HOLD_S.
+
+    Any `device_ids` select the devices. Each camera that an edge has just received reports the end of every flag.
+    """
     series = report.records["series"]
     records = report.records[(series >= FIRST_FLAG_END_SERIES) & (series & KIND_MASK == SECONDS_KIND)]
     times_s = (
@@ -178,6 +184,7 @@ def list_flag_ends(report: CountReport) -> list[tuple[str, str, float]]:
     return [
         (decode_camera(report.cameras[index])[0], flag, time_s)
         for (index, bits), time_s in zip(records[["stream_index", "total"]].tolist(), times_s.tolist(), strict=True)
+        if device_ids is None or decode_camera(report.cameras[index])[0] in device_ids
         for flag in TEMPORARY_FLAGS
         if bits >> FLAGS.index(flag) & 1
     ]
