@@ -61,7 +61,7 @@ class _ObjectModel(extending.models.PrimitiveModel):
 
 
 class _SourceAdapter(ast.NodeTransformer):
-    """Removes what Numba cannot compile, or compiles slowly, and what has no effect on a call's result."""
+    """Replaces what Numba cannot compile, or compiles to slow code. A call's result stays the same."""
 
     def visit_FunctionDef(self, node: ast.FunctionDef) -> ast.AST:
         node.decorator_list = []
@@ -71,6 +71,11 @@ class _SourceAdapter(ast.NodeTransformer):
         node.args.kw_defaults = []
         for argument in node.args.args:
             argument.annotation = None
+        return self.generic_visit(node)
+
+    def visit_Attribute(self, node: ast.Attribute) -> ast.AST:
+        if node.attr == "sort":
+            node.attr = "sort_by_ranks"  # of `compiled_library`, since Numba's own method cannot be overloaded
         return self.generic_visit(node)
 
     def visit_JoinedStr(self, node: ast.JoinedStr) -> ast.AST:

@@ -39,6 +39,7 @@ from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT, UpdateMechan
 from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
+from dpsplit.transport.credentials import Credentials
 from dpsplit.transport.rpc_server import serve_methods
 from dpsplit.transport.runtime import Runtime
 
@@ -101,6 +102,11 @@ def warm_procedure_calls(configuration: Configuration) -> None:
                 await client.close()
 
     asyncio.run(call_listener())
+
+
+def load_keys(credentials: Credentials) -> None:
+    """A camera does this on its own board. Here it would delay the other devices' first calls."""
+    _ = credentials.private_key, credentials.client_context
 
 
 def limit_threads() -> None:

@@ -80,6 +80,7 @@ class LinkRunner:
         self._phases_s = [device.plan.phase_s for device in devices]
         self._completion = asyncio.Event()
         self._queue: collections.deque[PrecomputedDevice] = collections.deque()
+        self._urgent_queue: collections.deque[PrecomputedDevice] = collections.deque()  # those with a slot to send
         self._interpreted_slot_count = 0
         self._longest_lag_s = 0.0
         self._lag_reported_at_s = time.monotonic()
@@ -177,6 +178,8 @@ class LinkRunner:
             if kind <= Exit.REPLY:
                 if not device.queued_events:
                     self._queue.append(device)
+                if kind == Exit.SLOT:
+                    self._urgent_queue.append(device)
                 if kind == Exit.REPLY:
                     content = links.exit_contents[index, :size].tobytes()
                     device.queued_events.append((kind, time_s, self._socket.channels[value], content))
@@ -194,7 +197,7 @@ class LinkRunner:
     def _interpret_events(self, end_s: float) -> None:
         """A device's turn takes all its events. One at a time, it would always have a next one, and never return."""
         while self._queue and time.monotonic() < end_s:
-            device = self._queue.popleft()
+            device = (self._urgent_queue or self._queue).popleft()
             for event in device.queued_events:
                 self._interpret_event(device, *event)
             device.queued_events.clear()

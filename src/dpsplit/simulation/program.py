@@ -70,7 +70,7 @@ _MAX_HELD_REPLY_S = 0.5  # a process has room for the replies of this time
 _SPARSE_BATCH_INTERVAL_S, _MAX_SPARSE_FRAME_RATE = 0.02, 500
 # With more devices between their start and their first session, a process that is short of CPU reads all their
 # replies too late, and none gets online. A device that takes longer than the timeout no longer holds back another.
-_MAX_STARTING_COUNT = 32
+_MAX_STARTING_COUNT = 64
 _START_PERMIT_TIMEOUT_S = 10
 _APPROVER_NICENESS = 12  # in a deployment it has a machine of its own, and delays no frame
 # The events that the runner follows, with the values that it needs of each.
@@ -350,6 +350,7 @@ class SimulationProgram:
         start_permits = asyncio.Semaphore(_MAX_STARTING_COUNT)
         offline_count = len(devices)
         for device in devices:
+            device_memory.load_keys(device.runtime.credentials)
             device.driver.machine.suspend_video_timeout()  # The round of time 0 would omit devices without video.
             if self._scenario.fleet.has_steady_grants:
                 device.driver.machine.budget.initial_age_s = STEADY_AGE_S
