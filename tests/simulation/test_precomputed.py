@@ -36,6 +36,17 @@ def test_short_rounds_spread_precomputed_devices_over_more_processes(round_inter
     assert len(Fleet(Scenario.model_validate({"seed": 1, "duration_s": 9} | table)).processes) == process_count
 
 
+@pytest.mark.parametrize(("times_s", "process_count"), [((), 4), ((1, 2), 5), ((1, 1), 10)])
+def test_edges_that_fail_together_spread_their_devices_over_more_processes(times_s, process_count):
+    faults = [
+        {"at_s": time_s, "action": "kill", "role": "edge", "index": index} for index, time_s in enumerate(times_s)
+    ]
+    table = {"cluster": {"edge_count": 4}, "fleet": {"device_count": 1600, "precomputed_fraction": 1}, "faults": faults}
+    processes = Fleet(Scenario.model_validate({"seed": 1, "duration_s": 9} | table)).processes
+    assert len(processes) == process_count
+    assert all(len({device.district for device in process.devices}) == 4 for process in processes)
+
+
 def test_precomputed_emissions_follow_those_of_a_full_device(tmp_path):
     scene = build_frame_bank([CameraKind()], seed=0, frame_count=150)[0]
     arguments = (load_graphs(), load_packaged_model(), CameraView(fps=15, warp_secret=b"a"))

@@ -8,12 +8,15 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from dpsplit.configuration.rounds import RoundSettings
+from dpsplit.protocol.identity import Role
 from dpsplit.scenes.clips import Condition
 from dpsplit.simulation.scenario import Scenario
 
 # A denser process has fuller batches. At these limits, its frames use a sixth of a core.
 _MAX_PROCESS_FRAME_RATE = 6000
 _MAX_PROCESS_DEVICE_COUNT = 400
+# The interpreter runs the devices of a failed edge until they have moved. At this rate, they use most of a core.
+_MAX_FAILOVER_FRAME_RATE = 1200
 # A district's precomputed devices form this many slices, of which a fault selects a fraction.
 _SLICE_COUNT = 10
 # A process that builds uploads more often than this delays its frames on a saturated host.
@@ -53,6 +56,16 @@ def _deal_devices(plans: Sequence[DevicePlan], count: int) -> list[DeviceProcess
     return [DeviceProcessPlan(group[0].device_id, group) for group in groups if group]
 
 
+def _compute_failover_frame_rate(plans: Sequence[DevicePlan], scenario: Scenario) -> float:
+    """Return the highest frame rate of `plans` whose home edges fail at one time."""
+    districts_by_time: dict[float, set[object]] = collections.defaultdict(set)
+    for fault in scenario.faults:
+        if fault.role is Role.EDGE:
+            districts_by_time[fault.at_s].add(fault.index)
+    rates = (sum(plan.fps for plan in plans if plan.district in districts) for districts in districts_by_time.values())
+    return max(rates, default=0)
+
+
 def _count_processes(plans: Sequence[DevicePlan], scenario: Scenario) -> int:
     invited_fraction = min(1, RoundSettings().max_invited_count / scenario.fleet.device_count)
     upload_rate = invited_fraction * len(plans) / scenario.cluster.round_interval_s
@@ -62,6 +75,7 @@ def _count_processes(plans: Sequence[DevicePlan], scenario: Scenario) -> int:
         max(
             min(upload_rate * _MIN_UPLOAD_INTERVAL_S, _SLICE_COUNT * district_count),
             frame_rate / _MAX_PROCESS_FRAME_RATE,
+            _compute_failover_frame_rate(plans, scenario) / _MAX_FAILOVER_FRAME_RATE,
             len(plans) / _MAX_PROCESS_DEVICE_COUNT,
         )
     )

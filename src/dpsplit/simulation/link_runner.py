@@ -132,6 +132,9 @@ class LinkRunner:
 
     def schedule_slots(self, start_monotonic_s: float, duration_s: float, now_s: float) -> None:
         links = self._links
+        self._socket.request_count = 0
+        self._socket.delayed_count = 0
+        self._socket.total_delay_s = 0
         links.start_monotonic_s = start_monotonic_s
         links.slot_number = self._count_slots_before(now_s - start_monotonic_s)
         links.end_slot_number = self._count_slots_before(duration_s)

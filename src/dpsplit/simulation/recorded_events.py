@@ -20,7 +20,7 @@ class RunClosed(Event, frozen=True):
 
 
 class LagMeasured(Event, frozen=True):
-    """How late a process of precomputed devices has run since its start. Its first device records this."""
+    """How late a process of precomputed devices has run since its first frame. Its first device records this."""
 
     request_count: int
     delayed_request_count: int  # which left after their simulated round trip had passed
