@@ -12,9 +12,8 @@ import duckdb
 import pytest
 
 from dpsplit.common.errors import DpsplitError, InvalidInputError
-from dpsplit.feed import database, group_queries
+from dpsplit.feed import database, group_queries, group_workers
 from dpsplit.feed.count_queries import query_counts
-from dpsplit.feed.group_workers import sum_in_workers
 from dpsplit.feed.hourly import files, transfers
 from dpsplit.feed.hourly.files import FileKey, HourlyDirectory
 from dpsplit.feed.hourly.plans import plan_query
@@ -23,7 +22,7 @@ from dpsplit.monitoring.counts import build_boundaries
 from dpsplit.protocol.control_room_messages import CountsRequest
 from dpsplit.protocol.count_sums import SeriesKey, add_group_sums, build_series
 from dpsplit.protocol.partitions import ALL_CAMERAS, Partition
-from dpsplit.protocol.sum_messages import SumsRequest
+from dpsplit.protocol.sum_messages import SumsRequest, decode_sums
 from tests.support.stored_counts import store_minutes
 
 FIRST_DAY = (datetime.date(2026, 10, 24) - datetime.date(1970, 1, 1)).days  # Europe's clocks go back a day later
@@ -55,6 +54,12 @@ class Service:
             }
             device_id = response.next_device_id
         return series
+
+    async def sum_page(self, request):
+        async def read_database(query, *arguments):
+            return query(self.connection, *arguments)
+
+        return await group_workers.GroupSummer(self.path, read_database).sum_page(request, self.directory, 1)
 
     def count_periods(self, boundaries):
         return [len(plan.periods) for plan in plan_query(self.connection, self.directory, boundaries, [0, 1])]
@@ -98,7 +103,8 @@ def test_files_with_open_and_partial_hours_equal_the_minutes(service, zone_name)
 
 @pytest.mark.parametrize("merges_shapes", [False, True])
 async def test_group_sums_equal_the_sums_of_their_cameras_minutes(service, monkeypatch, merges_shapes):
-    monkeypatch.setattr(group_queries, "_CAMERA_COST_S", 6)  # so a page has 5 cameras in 2 processes
+    monkeypatch.setattr(group_workers, "_MAX_WORKER_COUNT", 2)
+    monkeypatch.setattr(group_queries, "_CAMERA_COST_S", 6)  # so there are several pages, whose minutes take processes
     boundaries = build_zone_boundaries("Asia/Kolkata", "1d")
     groups = {DEVICE_IDS[0]: None, DEVICE_IDS[1]: 1, DEVICE_IDS[-1]: 1}
     members = collections.defaultdict(list)
@@ -113,13 +119,13 @@ async def test_group_sums_equal_the_sums_of_their_cameras_minutes(service, monke
     device_id = ""
     while device_id is not None:
         request = SumsRequest(boundaries, groups, 0, merges_shapes=merges_shapes, first_device_id=device_id)
-        page = group_queries.plan_page(service.connection, request, service.directory, 2)
-        parts += await sum_in_workers(service.path, ALL_CAMERAS, request, page.parts)
-        device_id = page.next_device_id
+        response = await service.sum_page(request)
+        parts.append(decode_sums(response, len(boundaries) - 1))
+        device_id = response.next_device_id
     sums, camera_counts, series_counts = add_group_sums(parts, len(boundaries) - 1, 10**6)
     rows = list(zip(sums.subjects, sums.keys, strict=True))
 
-    assert len(parts) > 2
+    assert len(parts) > 1
     assert sorted(rows, key=str) == sorted(((group, SeriesKey(*key)) for group, key in members), key=str)
     assert series_counts.tolist() == [len(members[row]) for row in rows]
     assert camera_counts.tolist() == [len({item.device_id for item in members[row]}) for row in rows]
@@ -154,6 +160,25 @@ def test_late_report_is_answered_at_once_and_written_again(service):
     service.delete_minutes()
     assert service.query_series(boundaries) == expected_series
     assert len(service.directory.list_names()) == len(KEYS)
+
+
+async def test_sum_is_planned_again_if_its_file_is_replaced(service, monkeypatch):
+    request = SumsRequest([START_MINUTE, START_MINUTE + 1440], {}, 0, merges_shapes=True)
+    expected_response = await service.sum_page(request)
+    sum_files = group_queries.sum_files
+
+    def replace_files(*arguments):
+        monkeypatch.undo()
+        for path in service.directory.path.iterdir():
+            path.unlink()
+        return sum_files(*arguments)
+
+    monkeypatch.setattr(group_queries, "sum_files", replace_files)
+    responses = expected_response, await service.sum_page(request)
+    expected_series, series = (
+        list(build_series(add_group_sums([decode_sums(item, 1)], 1, 99).sums)) for item in responses
+    )
+    assert series == expected_series
 
 
 def test_no_flipped_bit_changes_an_answer(service):
@@ -249,11 +274,10 @@ def test_documented_query_reads_the_files(template_path):
     assert {minute: count for minute, count in rows if count} == totals
 
 
-def test_silent_camera_without_lines_adds_missing_time_to_tracks(service):
+async def test_silent_camera_without_lines_adds_missing_time_to_tracks(service):
     service.connection.executescript("INSERT INTO cameras VALUES ('bus', x'')")
     request = SumsRequest([START_MINUTE, START_MINUTE + 60], {"bus": 0}, kinds=("track",))
-    (subjects,) = group_queries.plan_page(service.connection, request, service.directory, 1).parts
-    result = group_queries.sum_groups(service.connection, request, service.directory, subjects)
+    result = decode_sums(await service.sum_page(request), 1)
     assert result.camera_counts.tolist() == [1, 1]
     assert [series.values for series in build_series(result.sums)] == [[None], [None]]
 

@@ -1,8 +1,8 @@
 """Sums counts over groups of cameras. Each sum equals that of the rows that `count_queries` gives its cameras."""
 
+import bisect
 import collections
 import itertools
-import math
 import operator
 import sqlite3
 from collections.abc import Mapping
@@ -15,23 +15,24 @@ from dpsplit.feed.count_queries import MinuteReader, check_boundaries, list_came
 from dpsplit.feed.hourly.files import HourlyDirectory, get_shard
 from dpsplit.feed.hourly.plans import QueryPlan, plan_query
 from dpsplit.feed.hourly.rows import SeriesSet
-from dpsplit.feed.hourly.scans import sum_periods
+from dpsplit.feed.hourly.scans import PartialSums, sum_periods
 from dpsplit.protocol.count_sums import GroupSums, SeriesFilter, SeriesKey, SumAccumulator, merge_shape
 from dpsplit.protocol.sum_messages import MAX_SUM_VALUE_COUNT, SumsRequest
 
-# The processor time of one camera: in any query, for each hour of its minutes, and for each period of its files.
+# Processor time: of a camera in any query, of each hour of its minutes, and of each period of its files.
 _CAMERA_COST_S = 30e-6
 _MINUTE_HOUR_COST_S = 200e-6
-_PERIOD_COST_S = 0.3e-6
-_MIN_PART_COST_S = 0.7  # a process takes about half of this to start
-_MAX_PART_COST_S = 15  # well within a call's timeout
+_PERIOD_COST_S = 0.4e-6
+_MIN_PART_COST_S = 0.4  # a process takes about as long to start
+_MAX_WORKER_COST_S = 15  # for one page, which is then well within its call's timeout
 
 
 class GroupPage(NamedTuple):
-    """The cameras of one response. Pages and their parts follow the shards, so that each reads few files."""
+    """The cameras of one response. Pages follow the shards, so that each reads few files."""
 
-    parts: list[dict[str, str]]  # each with its cameras' groups
-    is_large: bool  # so each part is worth a process
+    subjects: dict[str, str]  # each camera's group
+    plans: list[QueryPlan]
+    worker_parts: list[dict[str, str]]  # the subjects of each process that sums minutes; none if a thread suffices
     next_device_id: str | None
 
 
@@ -43,84 +44,84 @@ def plan_page(
     groups = {name: request.groups.get(name, request.default_group) for name in list_cameras(connection)}
     cursor = (get_shard(request.first_device_id), request.first_device_id) if request.first_device_id else (0, "")
     cameras = sorted((get_shard(name), name) for name, group in groups.items() if group is not None)
-    device_ids = [name for shard, name in cameras if (shard, name) >= cursor]
-    if not device_ids:
-        return GroupPage([], False, None)
-    camera_cost_s = _estimate_camera_cost_s(connection, request, directory, device_ids)
-    page_ids = device_ids[: 1 + int(worker_count * _MAX_PART_COST_S / camera_cost_s)]
-    worthwhile_part_count = int(len(page_ids) * camera_cost_s / _MIN_PART_COST_S)
-    part_size = math.ceil(len(page_ids) / max(1, min(worker_count, worthwhile_part_count)))
-    parts = [
-        {name: str(groups[name]) for name in page_ids[start : start + part_size]}
-        for start in range(0, len(page_ids), part_size)
-    ]
-    return GroupPage(parts, worthwhile_part_count > 1, next(iter(device_ids[len(page_ids) :]), None))
-
-
-def _estimate_camera_cost_s(
-    connection: sqlite3.Connection, request: SumsRequest, directory: HourlyDirectory | None, device_ids: list[str]
-) -> float:
-    """The first camera's shard stands for all."""
-    (plan,) = plan_query(connection, directory, request.boundaries, [get_shard(device_ids[0])])
-    minute_hour_count = MinuteReader(connection, [plan]).count_hours() if plan.minute_ranges else 0
-    max_count = request.max_minute_camera_hour_count
-    if max_count is not None and len(device_ids) * minute_hour_count > max_count:
-        raise InvalidInputError(
-            f"up to {minute_hour_count:,} hours of {len(device_ids):,} cameras would be summed from minutes, and the "
-            f"limit is {max_count:,} camera-hours; use intervals of whole hours, or select fewer cameras or hours"
-        )
-    return _CAMERA_COST_S + minute_hour_count * _MINUTE_HOUR_COST_S + len(plan.periods) * _PERIOD_COST_S
-
-
-def sum_groups(
-    connection: sqlite3.Connection, request: SumsRequest, directory: HourlyDirectory | None, subjects: Mapping[str, str]
-) -> GroupSums:
-    """Sum each camera of `subjects` into its group."""
-    accumulator = SumAccumulator(len(request.boundaries) - 1, MAX_SUM_VALUE_COUNT)
-    shards = {name: get_shard(name) for name in subjects}
-    member_counts = []
-    for plan in plan_query(connection, directory, request.boundaries, set(shards.values())):
-        plan_subjects = {name: group for name, group in subjects.items() if shards[name] in plan.shards}
-        if plan_subjects:
-            member_counts.append(_add_cameras(accumulator, connection, request, plan, plan_subjects))
-    counts = np.zeros((len(accumulator.row_indexes), 2), np.int64)
-    for plan_counts in filter(None, member_counts):
-        counts[[accumulator.row_indexes[row] for row in plan_counts]] += list(plan_counts.values())
-    return GroupSums(accumulator.build_sums(), counts[:, 0], counts[:, 1])
-
-
-def _add_cameras(
-    accumulator: SumAccumulator,
-    connection: sqlite3.Connection,
-    request: SumsRequest,
-    plan: QueryPlan,
-    subjects: Mapping[str, str],
-) -> dict[tuple[str, SeriesKey], list[int]]:
-    """Add the cameras of `subjects`, and return each row's number of cameras and of series."""
-    series_filter = SeriesFilter(request.shape_name, request.kinds)
-    series_filter = SeriesFilter(request.shape_name, request.kinds)
-    hourly = sum_periods(
-        plan,
-        subjects,
-        series_filter,
-        merges_shapes=request.merges_shapes,
-        interval_count=len(request.boundaries) - 1,
-        max_value_count=MAX_SUM_VALUE_COUNT,
+    cameras = cameras[bisect.bisect_left(cameras, cursor) :]
+    if not cameras:
+        return GroupPage({}, [], [], None)
+    (first_plan,) = plan_query(connection, directory, request.boundaries, [cameras[0][0]])  # it stands for all
+    minute_cost_s = _CAMERA_COST_S + _MINUTE_HOUR_COST_S * _count_minute_hours(
+        connection, request, first_plan, len(cameras)
     )
-    accumulator.add_sums(hourly.sums)
-    camera_series = hourly.camera_series
-    batches = MinuteReader(connection, [plan]).sum_cameras(
-        list(subjects), np.array(request.boundaries), series_filter=series_filter
+    page_size = 1 + int(worker_count * _MAX_WORKER_COST_S / (minute_cost_s + _PERIOD_COST_S * len(first_plan.periods)))
+    subjects = [(name, str(groups[name])) for _, name in cameras[:page_size]]
+    worthwhile_part_count = int(len(subjects) * minute_cost_s / _MIN_PART_COST_S)
+    part_count = min(worker_count, len(subjects), worthwhile_part_count) if worthwhile_part_count > 1 else 0
+    return GroupPage(
+        dict(subjects),
+        plan_query(connection, directory, request.boundaries, {shard for shard, _ in cameras[:page_size]}),
+        [dict(subjects[index::part_count]) for index in range(part_count)],
+        cameras[page_size][1] if page_size < len(cameras) else None,
+    )
+
+
+def _count_minute_hours(
+    connection: sqlite3.Connection, request: SumsRequest, plan: QueryPlan, camera_count: int
+) -> int:
+    hour_count = MinuteReader(connection, [plan]).count_hours() if plan.minute_ranges else 0
+    max_count = request.max_minute_camera_hour_count
+    if max_count is not None and camera_count * hour_count > max_count:
+        raise InvalidInputError(
+            f"up to {hour_count:,} hours of {camera_count:,} cameras would be summed from minutes, and the limit is "
+            f"{max_count:,} camera-hours; use intervals of whole hours, or select fewer cameras or hours"
+        )
+    return hour_count
+
+
+def sum_files(request: SumsRequest, plans: list[QueryPlan], subjects: Mapping[str, str]) -> list[PartialSums]:
+    return [
+        sum_periods(
+            plan,
+            {name: group for name, group in subjects.items() if get_shard(name) in plan.shards},
+            SeriesFilter(request.shape_name, request.kinds),
+            merges_shapes=request.merges_shapes,
+            interval_count=len(request.boundaries) - 1,
+            max_value_count=MAX_SUM_VALUE_COUNT,
+        )
+        for plan in plans
+    ]
+
+
+def sum_minutes(
+    connection: sqlite3.Connection, request: SumsRequest, plans: list[QueryPlan], subjects: Mapping[str, str]
+) -> PartialSums:
+    """Sum the time that `plans` leave to the database. The cameras' current series appear also without any."""
+    accumulator = SumAccumulator(len(request.boundaries) - 1, MAX_SUM_VALUE_COUNT)
+    camera_series = {}
+    distinct_series: dict[SeriesSet, list[SeriesSet]] = {}  # cameras share these lists, which keeps a pickle small
+    batches = MinuteReader(connection, plans).sum_cameras(
+        list(subjects), np.array(request.boundaries), series_filter=SeriesFilter(request.shape_name, request.kinds)
     )
     for sums, interval_indexes in batches:
         for device_id, pairs in itertools.groupby(zip(sums.subjects, sums.keys, strict=True), operator.itemgetter(0)):
-            camera_series.setdefault(device_id, []).append(tuple([key for _, key in pairs]))
+            series = tuple([key for _, key in pairs])
+            camera_series[device_id] = distinct_series.setdefault(series, [series])
         keys = sums.keys
         if request.merges_shapes:
             keys = list(map({key: merge_shape(key) for key in set(keys)}.__getitem__, keys))
         group_sums = sums._replace(subjects=list(map(subjects.__getitem__, sums.subjects)), keys=keys)
         accumulator.add_sums(group_sums, interval_indexes)
-    return _count_members(subjects, camera_series, merges_shapes=request.merges_shapes)
+    return PartialSums(accumulator.build_sums(), camera_series)
+
+
+def add_parts(request: SumsRequest, subjects: Mapping[str, str], parts: list[PartialSums]) -> GroupSums:
+    accumulator = SumAccumulator(len(request.boundaries) - 1, MAX_SUM_VALUE_COUNT)
+    camera_series = collections.defaultdict[str, list[SeriesSet]](list)
+    for part in parts:
+        accumulator.add_sums(part.sums)
+        for device_id, sets in part.camera_series.items():
+            camera_series[device_id] += sets
+    member_counts = _count_members(subjects, camera_series, merges_shapes=request.merges_shapes)
+    counts = np.array([member_counts[row] for row in accumulator.row_indexes], np.int64).reshape(-1, 2)
+    return GroupSums(accumulator.build_sums(), counts[:, 0], counts[:, 1])
 
 
 def _count_members(

@@ -28,7 +28,6 @@ from dpsplit.feed import (
     count_queries,
     count_tables,
     database,
-    group_queries,
     group_workers,
     operators,
 )
@@ -60,7 +59,6 @@ from dpsplit.protocol import count_messages, feed_messages, sum_messages
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.count_messages import CoverageRequest, CoverageResponse, HourPage, NumberedReport
-from dpsplit.protocol.count_sums import add_group_sums
 from dpsplit.protocol.feed_messages import (
     FramePart,
     LivenessReport,
@@ -72,7 +70,7 @@ from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.labels import READ_LABELS
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.partitions import Partition
-from dpsplit.protocol.sum_messages import MAX_SUM_VALUE_COUNT, SumsRequest, SumsResponse, encode_sums
+from dpsplit.protocol.sum_messages import SumsRequest, SumsResponse
 from dpsplit.store.client import connect_store
 from dpsplit.store.interface import Store
 from dpsplit.transport.rpc_server import Handlers, serve_methods
@@ -132,7 +130,7 @@ class _FeedService:
         self._labels = LabelCopy(store, runtime.data_directory)
         self._tokens = operators.OperatorTokens(runtime, store)
         self._hourly = HourlyKeeper(runtime, thread.state)
-        self._worker_lock = asyncio.Lock()  # one large sum at a time takes every core
+        self._summer = group_workers.GroupSummer(runtime.data_directory, self._read_database)
         self._live_frames = LiveFrames()
         self._setups = SetupFollower(store, thread, runtime.name)
         self._moved_ids = self._table.list_moved_devices()
@@ -360,7 +358,10 @@ class _FeedService:
         await self._require_devices([request.device_id] if request.device_id else [])
         is_immediate = bool(request.first_device_id or request.is_merged)
         may_be_outdated = await self._wait_for_counts(request.boundaries, is_immediate=is_immediate)
-        response = await self._read_hourly(count_queries.query_counts, request, can_batch=request.device_id is not None)
+        response = await self._read_database(
+            lambda reader: repeat_read(lambda: count_queries.query_counts(reader, request, self._hourly.directory)),
+            can_batch=request.device_id is not None,
+        )
         response.may_be_outdated = may_be_outdated or self._hourly.may_lack_hours(request.boundaries[0])
         return response
 
@@ -368,16 +369,8 @@ class _FeedService:
         may_be_outdated = await self._wait_for_counts(request.boundaries, is_immediate=False)
         services = self._runtime.fleet.get_endpoints(Role.FEED)
         local_partitions = {get_partition(item) for item in services if item.host == self._runtime.endpoint.host}
-        worker_count = group_workers.count_workers(len(local_partitions | {self._state.partition}))
-        page = await self._read_hourly(group_queries.plan_page, request, worker_count)
-        if page.is_large:
-            async with self._worker_lock:
-                arguments = self._runtime.data_directory, self._state.partition, request, page.parts
-                parts = await group_workers.sum_in_workers(*arguments)
-        else:
-            parts = [await self._read_hourly(group_queries.sum_groups, request, subjects) for subjects in page.parts]
-        sums = await asyncio.to_thread(add_group_sums, parts, len(request.boundaries) - 1, MAX_SUM_VALUE_COUNT)
-        response = encode_sums(sums, page.next_device_id)
+        partition_count = len(local_partitions | {self._state.partition})
+        response = await self._summer.sum_page(request, self._hourly.directory, partition_count)
         response.may_be_outdated = may_be_outdated or self._hourly.may_lack_hours(request.boundaries[0])
         return response
 
@@ -385,15 +378,6 @@ class _FeedService:
         """Return whether another replica may have more counts."""
         may_be_outdated = await self._catch_up.wait_for_counts(boundaries[0], boundaries[-1], is_immediate=is_immediate)
         return may_be_outdated or self._hourly.may_lack_hours(boundaries[0])
-
-    async def _read_hourly(
-        self, query: Callable[..., ResultT], request: object, *arguments: object, can_batch: bool = False
-    ) -> ResultT:
-        """Return `query(connection, request, directory, *arguments)`, with the directory of the hourly sums."""
-        return await self._read_database(
-            lambda reader: repeat_read(lambda: query(reader, request, self._hourly.directory, *arguments)),
-            can_batch=can_batch,
-        )
 
     async def _list_cameras(self, caller: Identity, request: messages.CamerasRequest) -> messages.CamerasResponse:
         await self._require_devices(request.device_ids or [])

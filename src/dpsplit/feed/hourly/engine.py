@@ -14,8 +14,9 @@ from dpsplit.common.errors import UnavailableError
 
 ResultT = TypeVar("ResultT")
 
+READ_ERRORS = OSError, duckdb.IOException
 _MEMORY_LIMIT = "2GB"
-_MAX_READ_ATTEMPT_COUNT = 4
+MAX_READ_ATTEMPT_COUNT = 4
 
 
 @functools.cache
@@ -40,10 +41,10 @@ def limit_threads(thread_count: int) -> None:
 
 def repeat_read(read: Callable[[], ResultT]) -> ResultT:
     """Return `read()`, which is repeated if the writer replaces one of its files meanwhile."""
-    for _ in range(_MAX_READ_ATTEMPT_COUNT):
+    for _ in range(MAX_READ_ATTEMPT_COUNT):
         try:
             return read()
-        except (OSError, duckdb.IOException) as error:
+        except READ_ERRORS as error:
             cause = str(error)
     raise UnavailableError(f"the hourly sums cannot be read: {cause}")
 

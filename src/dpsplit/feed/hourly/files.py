@@ -8,13 +8,15 @@ version of its minutes each hour was derived, so a query can tell the hours that
 import base64
 import datetime
 import functools
+import itertools
 import json
 import logging
 import os
 import re
 import sqlite3
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -37,6 +39,8 @@ _METADATA_SEARCH_BYTES = 8192
 # The pages of one export read the same files, which then stay in the kernel's cache.
 _VERIFICATION_LIFETIME_S = 60
 _READ_CHUNK_BYTES = 2**20
+_MIN_THREADED_FILE_COUNT = 40
+_MAX_THREAD_COUNT = 8
 
 _logger = logging.getLogger(__name__)
 
@@ -202,6 +206,13 @@ class HourlyDirectory:
         names = (name for name in self.list_names() if name.endswith(DAMAGED_SUFFIX))
         keys = {self.path / name: parse_name(name.removesuffix(DAMAGED_SUFFIX)) for name in names}
         return {path: key for path, key in keys.items() if key}
+
+    def select_intact_files(self, files: Sequence[HourlyFile]) -> list[HourlyFile]:
+        """Verify `files`. Reading and hashing release the interpreter lock, so many files take several threads."""
+        if len(files) < _MIN_THREADED_FILE_COUNT:
+            return list(filter(self.verify_file, files))
+        with ThreadPoolExecutor(min(_MAX_THREAD_COUNT, len(os.sched_getaffinity(0)))) as executor:
+            return list(itertools.compress(files, executor.map(self.verify_file, files)))
 
     def verify_file(self, file: HourlyFile) -> bool:
         """Return whether `file` is intact, and otherwise set it aside. Raise FileNotFoundError if it was replaced."""

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from dpsplit.feed.hourly import files
-from dpsplit.feed.hourly.files import HourlyDirectory
+from dpsplit.feed.hourly.files import FileKey, HourlyDirectory
 
 
 class QueryPlan(NamedTuple):
@@ -38,17 +38,17 @@ def plan_query(
     shard_files: dict[int, dict[int, Path]] = {shard: {} for shard in shard_periods}
     found_files = directory.find_files(range(hours.start // 24, (hours.stop + 23) // 24), shard_periods)
     stored_versions = files.read_stored_versions(connection, hours) if found_files else {}
+    file_periods: dict[FileKey, dict[int, tuple[int, int]]] = {}
     for key, file in found_files.items():
-        periods = {}
         for hour, version in file.metadata.get_versions(directory.partition).items():
             is_current = version.includes(stored_versions.get(hour))
             for start, end in itertools.pairwise(version.list_boundaries(hour)):
                 index = bisect.bisect_right(boundaries, start)
                 if is_current and 0 < index < len(boundaries) and end <= boundaries[index]:
-                    periods[start] = end, index - 1
-        if periods and directory.verify_file(file):
-            shard_periods[key.shard] |= periods
-            shard_files[key.shard][key.day] = file.path
+                    file_periods.setdefault(key, {})[start] = end, index - 1
+    for file in directory.select_intact_files([found_files[key] for key in file_periods]):
+        shard_periods[file.key.shard] |= file_periods[file.key]
+        shard_files[file.key.shard][file.key.day] = file.path
     plans: dict[tuple[tuple[int, tuple[int, int]], ...], QueryPlan] = {}
     for shard, periods in shard_periods.items():
         items = tuple(sorted(periods.items()))

@@ -33,7 +33,7 @@ _MEASURE_MASK = (1 << MEASURE_BIT_COUNT) - 1
 _FLAG_INDEX = list(MEASURE_FIELDS).index("flag_bits")
 
 
-class HourlySums(NamedTuple):
+class PartialSums(NamedTuple):
     sums: SeriesSums
     camera_series: dict[str, list[SeriesSet]]  # by device: its selected series, in sets that may overlap
 
@@ -53,10 +53,10 @@ def sum_periods(
     merges_shapes: bool = False,
     interval_count: int,
     max_value_count: int,
-) -> HourlySums:
+) -> PartialSums:
     """Sum each camera of `subjects` into its subject. Raise InvalidInputError beyond `max_value_count` values."""
     if not (plan.files and subjects):
-        return HourlySums(SeriesSums([], [], create_measures(0, interval_count)), {})
+        return PartialSums(SeriesSums([], [], create_measures(0, interval_count)), {})
     with engine.open_cursor() as cursor:
         scan = _Scan(cursor, plan, subjects, series_filter)
         camera_set_ids, sets = scan.list_sets()
@@ -66,7 +66,7 @@ def sum_periods(
         if layout.row_indexes:
             scan.add_values(measures, layout)
     camera_series = {name: [sets[set_id] for set_id in set_ids] for name, set_ids in camera_set_ids.items()}
-    return HourlySums(layout.build_sums(measures), camera_series)
+    return PartialSums(layout.build_sums(measures), camera_series)
 
 
 class _ResultLayout:
@@ -185,17 +185,18 @@ class _Scan:
     def list_sets(self) -> tuple[dict[str, list[int]], dict[int, SeriesSet]]:
         """Return each camera's sets that have a selected series, and the selected series of each of those sets."""
         condition = f"section = {rows.EXTREME_SECTION} AND series_id & {_MEASURE_MASK} = {_FLAG_INDEX}"
-        source = f"{self._format_source()} WHERE {condition}"
-        set_column = f"series_id >> {MEASURE_BIT_COUNT}"
-        texts = self._cursor.execute(
-            f"SELECT {set_column}, any_value(series) FROM {source} GROUP BY 1 ORDER BY 1"
-        ).fetchall()
+        self._cursor.execute(f"""
+            CREATE TEMP TABLE members AS
+            SELECT device_index, series_id >> {MEASURE_BIT_COUNT} AS set_id, any_value(series) AS series
+            FROM {self._format_source()} WHERE {condition} GROUP BY ALL
+        """)
+        texts = self._cursor.execute("SELECT set_id, any_value(series) FROM members GROUP BY ALL ORDER BY 1").fetchall()
         sets = {
             set_id: tuple(filter(self._series_filter.accepts, rows.decode_series_set(text))) for set_id, text in texts
         }
         sets = {set_id: keys for set_id, keys in sets.items() if keys}
         camera_set_ids = collections.defaultdict[str, list[int]](list)
-        query = f"SELECT DISTINCT device_index, {set_column} FROM {source} ORDER BY ALL"
+        query = "SELECT device_index, set_id FROM members ORDER BY ALL"
         for device_index, set_id in self._cursor.execute(query).fetchall():
             if set_id in sets:
                 camera_set_ids[self._device_ids[device_index]].append(set_id)
