@@ -282,6 +282,9 @@ async def measure_queries(directory: Path, run_count: int, is_selected: Callable
         hourly_path = configuration.get_data_directory(Role.FEED, "feed") / files.DIRECTORY_NAME
         file_count = YEAR_DAY_COUNT - MONTH_DAY_COUNT + files.SHARD_COUNT * (MONTH_DAY_COUNT + 1)
         await wait_until(lambda: len(list(hourly_path.glob("*.parquet"))) == file_count, 1800)
+        await run_command_async(deployment, "devices", "--alerts", "--json")
+        while service.cpu_percent(1) > 50:  # it reads every account and layout at its start
+            pass
         paths = sorted(hourly_path.glob("*.parquet"))[-2 * files.SHARD_COUNT : -files.SHARD_COUNT]
         metrics["mb_per_day"] = round(sum(path.stat().st_size for path in paths) / 1e6, 1)
         token = await run_command_async(deployment, "tokens", "create", secrets.token_hex(4), "--json")

@@ -6,9 +6,13 @@ import zipfile
 
 import pytest
 
+from dpsplit.common.child_process import compute_in_child
 from dpsplit.feed import database
 from dpsplit.feed.hourly import files
+from dpsplit.feed.hourly.writer import write_files
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.partitions import ALL_CAMERAS
+from tests.feed.test_partition_faults import HALVES, remove_service
 from tests.support.control_room import ControlRoom, poll_until
 from tests.support.deployment import wait_until
 from tests.support.stored_counts import DEVICE_IDS, START_MINUTE, store_fleet_counts
@@ -21,10 +25,15 @@ def get_data_directory(room, name="feed"):
     return room.configuration.get_data_directory(Role.FEED, name)
 
 
-async def wait_for_files(room, name="feed"):
+async def wait_for_files(room, name="feed", file_count=files.SHARD_COUNT):
     directory = get_data_directory(room, name) / files.DIRECTORY_NAME
-    await wait_until(lambda: len(list(directory.glob("*.parquet"))) == files.SHARD_COUNT, 120)
+    await wait_until(lambda: len(list(directory.glob("*.parquet"))) == file_count, 120)
     return directory
+
+
+def delete_minutes(directory):
+    for path in directory.glob(f"{database.FILE_NAME}*"):
+        path.unlink()
 
 
 async def query_rows(room, *arguments):
@@ -97,10 +106,6 @@ async def test_sums_without_minutes_survive_damage_a_lost_disk_and_the_loss_of_e
         for name in names:
             await room.start_server(name=name)
 
-    def delete_minutes(directory):
-        for path in directory.glob(f"{database.FILE_NAME}*"):
-            path.unlink()
-
     async with room.run_servers((Role.STORE, Role.ACCOUNTANT, Role.COORDINATOR, Role.FEED)):
         await room.enroll_devices(*DEVICE_IDS)
         directory = await wait_for_files(room)
@@ -125,3 +130,28 @@ async def test_sums_without_minutes_survive_damage_a_lost_disk_and_the_loss_of_e
         await restart_services(shutil.rmtree)
         await room.run_command("feed", "restore", "second.backup")
         await poll_until(check_counts)
+
+
+@pytest.mark.slow
+async def test_split_service_is_removed_only_once_its_parts_have_its_hourly_sums(tmp_path):
+    room = ControlRoom(tmp_path, service_names=("feed", *HALVES), partitions=HALVES)
+    crossings = store_fleet_counts(room)
+    keys = [files.FileKey(START_MINUTE // 1440, shard) for shard in range(files.SHARD_COUNT)]
+    await compute_in_child(write_files, get_data_directory(room), ALL_CAMERAS, keys, keys[0].hours, timeout_s=300)
+    delete_minutes(get_data_directory(room))
+    obstacle = get_data_directory(room, "low") / files.DIRECTORY_NAME / files.INCOMING_DIRECTORY_NAME
+    obstacle.parent.mkdir(parents=True)
+    obstacle.symlink_to("absent")  # so no copy can be stored
+    async with room.run_servers():
+        await room.enroll_devices(*DEVICE_IDS)
+        await room.run_command("fleet", "publish", "--yes")
+        await wait_for_files(room, "high", files.SHARD_COUNT // 2)
+        remove_service(room, "feed")
+        output = await room.run_command("fleet", "publish", "--yes", expected_status=1)
+        assert "low lacks reports of 2 hours" in output
+        obstacle.unlink()
+        await wait_for_files(room, "low", files.SHARD_COUNT // 2)
+        await room.run_command("fleet", "publish", "--yes")
+        shutil.rmtree(get_data_directory(room) / files.DIRECTORY_NAME)  # so only the parts can supply the sums
+        assert sum_counts(await query_rows(room, "--total")) == {(): sum(crossings.values())}
+        assert sum_counts(await query_rows(room), "device_id") == {(name,): count for name, count in crossings.items()}
