@@ -11,11 +11,11 @@ import tempfile
 import time
 from pathlib import Path
 
-from dpsplit.accountant.frozen_ledger import FROZEN_CAPS
 from dpsplit.accountant.records import get_account_key
 from dpsplit.administration.operator_client import open_operator_client
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.deployment import load_configuration
+from dpsplit.migrations.frozen_ledger import FROZEN_CAPS
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.store.interface import MAX_TRANSACTION_KEY_COUNT, Transaction

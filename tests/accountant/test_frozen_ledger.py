@@ -7,8 +7,8 @@ import sys
 import pytest
 
 from dpsplit.accountant.budget_options import BudgetOptions
-from dpsplit.accountant.frozen_ledger import FROZEN_CAPS, EarlierAccount, freeze_account
 from dpsplit.accountant.plan_changes import infer_usage, plan_openings
+from dpsplit.migrations.frozen_ledger import FROZEN_CAPS, EarlierAccount, freeze_account
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.releases import SECOND_RELEASE_COMMIT, extract_release
 

@@ -233,7 +233,7 @@ async def test_time_at_another_edge_ends_no_flag_and_an_end_flags_no_second(edge
 
 async def test_a_report_stays_granted_to_a_stopped_publisher_across_restarts(edge):
     async def read_grants(publisher_id, *, is_ready=True, stored_numbers=None):
-        request = ReadReportsRequest(0, 0, True, 2**16, stored_numbers or {}, publisher_id, is_ready)
+        request = ReadReportsRequest(True, 2**16, stored_numbers or {}, publisher_id, is_ready)
         return [report.should_publish for report in (await edge.feed._outbox.read_reports(request)).reports]
 
     edge.add_seconds(START_S, 1)

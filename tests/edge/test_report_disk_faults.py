@@ -37,7 +37,7 @@ async def test_a_hung_disk_is_a_problem_and_reports_leave_from_memory(outbox, mo
     try:
         await add_reports(outbox, 2)
         await wait_until(lambda: outbox.problem)
-        response = await outbox.read_reports(ReadReportsRequest(outbox.run_id, 1))
+        response = await outbox.read_reports(ReadReportsRequest(stored_numbers={outbox.run_id: 1}))
         assert [report.number for report in response.reports] == [2, 3, 4]
     finally:
         is_released.set()

@@ -12,8 +12,8 @@ from dpsplit.protocol.count_messages import REPORT_RETENTION_S, NumberedReport, 
 from dpsplit.protocol.feed_messages import MAX_REPORT_BYTES
 
 
-def list_reports(log, *position, can_publish=False):
-    reports = log.read_reports(ReadReportsRequest(*position, can_publish=can_publish)).reports
+def list_reports(log, stored_numbers=(), *, can_publish=False):
+    reports = log.read_reports(ReadReportsRequest(can_publish, stored_numbers=dict(stored_numbers))).reports
     return [(item.run_id, item.number) for item in reports if item.should_publish == can_publish]
 
 
@@ -25,9 +25,9 @@ def test_reports_outlast_restarts_and_reads_for_24_hours_of_running(tmp_path):
     log = ReportLog(tmp_path, lambda: time_s)
     time_s += REPORT_RETENTION_S - 1
     log.write_changes([NumberedReport(2, 1, b"c")], b"", {})
-    assert log.layout_buckets == {3: b"lines"} and list_reports(log, 7, 1) == [(7, 2), (2, 1)]
-    assert list_reports(log, 7, 9) == [(2, 1)] and list_reports(log, 2, 1) == []
-    assert list_reports(log) == list_reports(log, 99, 1) == [(7, 1), (7, 2), (2, 1)]
+    assert log.layout_buckets == {3: b"lines"} and list_reports(log, {7: 1}) == [(7, 2), (2, 1)]
+    assert list_reports(log, {7: 9}) == [(2, 1)] and list_reports(log, {7: 2, 2: 1}) == []
+    assert list_reports(log) == list_reports(log, {99: 1}) == [(7, 1), (7, 2), (2, 1)]
     time_s += 2
     log.write_changes([], b"", {})
     assert list_reports(log) == [(2, 1)]
@@ -50,10 +50,10 @@ def test_the_oldest_reports_make_room_on_a_full_disk(tmp_path):
         try:
             log.write_changes([NumberedReport(1, number, bytes(2000))], b"", {})
             stored_numbers.append(number)
-            list_reports(log, 1, number)
+            list_reports(log, {1: number})
         except UnavailableError:
             assert stored_numbers[-1] == number - 1
-    assert len(stored_numbers) < 399 and list_reports(log, 1, stored_numbers[-2]) == [(1, stored_numbers[-1])]
+    assert len(stored_numbers) < 399 and list_reports(log, {1: stored_numbers[-2]}) == [(1, stored_numbers[-1])]
 
 
 def test_a_file_of_a_later_format_is_refused(tmp_path):

@@ -101,7 +101,7 @@ async def test_a_clean_stop_leaves_no_acknowledged_crossing_in_the_queue(room, m
 async def test_a_ready_publisher_is_preferred_and_keeps_its_reports_until_it_has_stored_them(tmp_path):
     async def list_granted_numbers(publisher_id, *, is_ready, stored_number=0):
         numbers = {outbox.run_id: stored_number}
-        request = ReadReportsRequest(0, 0, True, 2**16, numbers, publisher_id, is_ready)
+        request = ReadReportsRequest(True, 2**16, numbers, publisher_id, is_ready)
         return [item.number for item in (await outbox.read_reports(request)).reports if item.should_publish]
 
     outbox = ReportOutbox(tmp_path)
@@ -117,7 +117,7 @@ async def test_a_ready_publisher_is_preferred_and_keeps_its_reports_until_it_has
 
 
 async def read_granted_numbers(outbox, publisher_id, *, is_ready=True):
-    request = ReadReportsRequest(0, 0, True, 2**16, {}, publisher_id, is_ready)
+    request = ReadReportsRequest(True, 2**16, {}, publisher_id, is_ready)
     return [item.number for item in (await outbox.read_reports(request)).reports if item.should_publish]
 
 
@@ -189,20 +189,20 @@ async def test_events_of_a_service_that_has_lost_its_disk_are_offered_again(tmp_
     await add_reports(outbox, 3)
     run_id = outbox.run_id
     assert await read_granted_numbers(outbox, 1) == [1, 2, 3]
-    await outbox.read_reports(ReadReportsRequest(0, 0, True, 2**16, {run_id: 3}, 1, False, {run_id: 2}))
+    await outbox.read_reports(ReadReportsRequest(True, 2**16, {run_id: 3}, 1, False, {run_id: 2}))
     if is_edge_restarted:
         await add_reports(outbox, 1)
         outbox.close()
         outbox = ReportOutbox(tmp_path)
     with contextlib.closing(outbox):
-        request = ReadReportsRequest(0, 0, True, 2**16, {run_id: 4}, 2)  # its new database
+        request = ReadReportsRequest(True, 2**16, {run_id: 4}, 2)  # its new database
         assert await poll_transfers(outbox, clock, 60, request) == []
         assert await poll_transfers(outbox, clock, 30, request) == [2, 3]
         assert await poll_transfers(outbox, clock, 10, request) == [2, 3]  # the previous response was lost
         keys = [(run_id, 2), (run_id, 3)]
         request = structs.replace(request, unpublished_numbers={run_id: 3}, transferred_keys=keys)
         assert await poll_transfers(outbox, clock, 10, request) == []
-        assert await poll_transfers(outbox, clock, 90, ReadReportsRequest(0, 0, True, 2**16, {run_id: 4}, 3)) == [3]
+        assert await poll_transfers(outbox, clock, 90, ReadReportsRequest(True, 2**16, {run_id: 4}, 3)) == [3]
 
 
 async def test_a_publisher_that_polls_or_whose_edge_was_paused_keeps_its_grants(tmp_path, clock):
@@ -212,8 +212,8 @@ async def test_a_publisher_that_polls_or_whose_edge_was_paused_keeps_its_grants(
         numbers = {outbox.run_id: 1}
         for pause_s in [0] * 10 + [300]:
             clock.time_s += pause_s
-            assert await poll_transfers(outbox, clock, 10, ReadReportsRequest(0, 0, True, 2**16, numbers, 2)) == []
-            await outbox.read_reports(ReadReportsRequest(0, 0, True, 2**16, numbers, 1, False, numbers))
+            assert await poll_transfers(outbox, clock, 10, ReadReportsRequest(True, 2**16, numbers, 2)) == []
+            await outbox.read_reports(ReadReportsRequest(True, 2**16, numbers, 1, False, numbers))
 
 
 async def test_every_grant_outlasts_a_kill_of_the_edge_just_after_it(tmp_path):

@@ -28,7 +28,7 @@ def add_crossing_reports(service, report_count):
 
 def build_request(service, publisher_id=1):
     state = service.state
-    return ReadReportsRequest(0, 0, True, 2**16, state.read_stored_numbers("edge-0"), publisher_id, gaps=state.gaps)
+    return ReadReportsRequest(True, 2**16, state.read_stored_numbers("edge-0"), publisher_id, gaps=state.gaps)
 
 
 def poll_log(service, log):

@@ -427,6 +427,8 @@ async def test_a_database_of_the_previous_release_opens_whole_and_reaches_a_seco
     async with room.run_servers():
         await room.enroll_devices("camera", "other", layout=None)
         assert await has_counts(room.configuration.feed_services[0])
+        tracks = await room.call_method(messages.QUERY_COUNTS, msgspec.structs.replace(request, kinds=("track",)))
+        assert all(value is None for item in tracks.series for value in item.values)
         layouts = await room.call_method(messages.GET_LAYOUTS, messages.LayoutsRequest())
         assert layouts == {"camera": LAYOUT, "other": messages.CameraLayout(zones=LAYOUT.zones)}
         assert "moved" in [alert.kind for alert in (await room.fetch_camera()).alerts]

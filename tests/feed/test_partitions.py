@@ -109,7 +109,7 @@ async def test_each_half_publishes_exactly_the_reports_that_the_whole_has_not(tm
     async def read_granted_numbers(partition, stored_number):
         numbers, publisher_id = set(), partition.count + partition.index
         for _ in range(2):  # a transfer follows in the second response
-            request = ReadReportsRequest(0, 0, True, 2**16, {1: stored_number}, publisher_id, partition=partition)
+            request = ReadReportsRequest(True, 2**16, {1: stored_number}, publisher_id, partition=partition)
             response = await outbox.read_reports(request)
             for report in (*response.reports, *response.transferred_reports):
                 assert len(decompress_report(report.content).crossings) == partition.has_device("camera")

@@ -88,10 +88,10 @@ def test_a_grant_is_abandoned_only_if_neither_its_edge_nor_its_publisher_has_it(
 async def test_an_edge_lists_the_grants_of_other_publishers_until_they_are_published(tmp_path):
     with contextlib.closing(ReportOutbox(tmp_path)) as outbox:
         await add_reports(outbox, 3)
-        run_id, request = outbox.run_id, ReadReportsRequest(0, 0, True, 2**16, {outbox.run_id: 3}, 2)
+        run_id, request = outbox.run_id, ReadReportsRequest(True, 2**16, {outbox.run_id: 3}, 2)
         await read_granted_numbers(outbox, 1)
         for unpublished_numbers, expected_grants in ({run_id: 2}, [(1, run_id, 2, 3)]), ({}, []):
-            own_request = ReadReportsRequest(0, 0, True, 2**16, {run_id: 3}, 1, True, unpublished_numbers)
+            own_request = ReadReportsRequest(True, 2**16, {run_id: 3}, 1, True, unpublished_numbers)
             assert (await outbox.read_reports(own_request)).peer_grants == []
             response = await outbox.read_reports(request)
             assert (response.peer_grants, response.last_numbers) == (expected_grants, {run_id: 3})

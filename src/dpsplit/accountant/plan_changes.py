@@ -7,11 +7,11 @@ from msgspec.structs import replace
 
 from dpsplit.accountant import ledger
 from dpsplit.accountant.budget_options import BudgetOptions, compute_planned_budget, convert_to_cost, get_cached_profile
-from dpsplit.accountant.frozen_ledger import FROZEN_CAPS, has_default_budget, is_frozen_exhausted, list_default_profiles
 from dpsplit.accountant.ledger import Account, BudgetPlan, Usage
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.configuration.privacy import DAYS_PER_YEAR
+from dpsplit.migrations.frozen_ledger import FROZEN_CAPS, has_default_budget, is_frozen_exhausted, list_default_profiles
 from dpsplit.privacy.accounting import COST_PER_EPSILON, COST_PER_RHO
 from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET
 

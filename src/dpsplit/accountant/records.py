@@ -9,9 +9,9 @@ from typing import NamedTuple, TypeVar, cast
 
 import msgspec
 
-from dpsplit.accountant.frozen_ledger import EarlierAccount, freeze_account
 from dpsplit.accountant.ledger import FORMAT_VERSION, Account
 from dpsplit.common.errors import DpsplitError
+from dpsplit.migrations.frozen_ledger import EarlierAccount, freeze_account
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.store import records as store_records
 from dpsplit.store.interface import ABSENT_REVISION, MIN_VERSION_KEY, ROUND_KEY, Entry, Store

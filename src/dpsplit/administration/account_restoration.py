@@ -8,12 +8,12 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from dpsplit.accountant import ledger, records
-from dpsplit.accountant.frozen_ledger import charge_frozen_ledger, list_default_profiles
 from dpsplit.accountant.ledger import Account
 from dpsplit.administration.change_log import Change
 from dpsplit.administration.logged_changes import CLOCK_MARGIN_S, decode_actions
 from dpsplit.administration.round_restoration import advance_number
 from dpsplit.configuration.privacy import MAX_FPS, PrivacySettings
+from dpsplit.migrations.frozen_ledger import charge_frozen_ledger, list_default_profiles
 from dpsplit.privacy.profiles import PROFILE_EPSILONS, Profile, get_profile
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.budget_messages import MAX_GRANT_S

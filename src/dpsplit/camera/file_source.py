@@ -11,7 +11,6 @@ from pathlib import Path
 from typing import Any, BinaryIO
 
 import av
-from av.video.reformatter import VideoReformatter
 
 from dpsplit.camera.containers import (
     EntryPoints,
@@ -24,7 +23,7 @@ from dpsplit.camera.containers import (
     open_stream,
 )
 from dpsplit.camera.frame_history import FrameHistory, KeyframeOwners, SegmentHistory
-from dpsplit.camera.picture import Picture, PictureBuilder, convert_to_rgb
+from dpsplit.camera.picture import Picture, PictureBuilder
 from dpsplit.camera.picture_digests import compute_picture_digest, compute_rows_digest, read_sparse_rows
 from dpsplit.camera.source import FileReplacedError, RecordingIdentity, SourceFrame, VideoProperties, VideoSource
 from dpsplit.camera.video_schedule import RecordedSchedule, compute_peak_fps, sort_packet_times
@@ -58,21 +57,13 @@ def identify_recording(source: VideoSource) -> RecordingIdentity:
     """The digest reads the decoder's output, which neither a container's color space nor its edit list changes."""
     with open_stream(source) as stream:
         packets = (av.Packet(bytes(packet)) if packet.is_discard else packet for packet in demux_packets(stream))
-        digest = _combine_first_digests(map(compute_picture_digest, decode_frames(source, stream, packets)))
+        digest = combine_first_digests(map(compute_picture_digest, decode_frames(source, stream, packets)))
     with open_stream(source) as stream:
         hidden_frame_count = 0
         with contextlib.suppress(av.FFmpegError, OSError):  # `read_frames` raises it after the preceding frames
             for packet in demux_packets(stream):
                 hidden_frame_count += packet.is_discard
     return RecordingIdentity(digest, hidden_frame_count)
-
-
-def compute_rgb_digest(source: VideoSource) -> bytes:
-    """Return the digest under which releases 0.2 and 0.3 stored the frame limit of a file."""
-    with open_stream(source) as stream:
-        reformatter = VideoReformatter()
-        images = (convert_to_rgb(frame, reformatter, "rgb24").to_ndarray() for frame in decode_frames(source, stream))
-        return _combine_first_digests(hashlib.sha256(image.tobytes()).digest() for image in images)
 
 
 def compute_file_digest(source: VideoSource) -> bytes:
@@ -124,7 +115,7 @@ def read_file_frames(source: VideoSource, fps: float | None, stop: threading.Eve
                 yield SourceFrame(frame_index, timestamp_s, timestamp_s, picture, is_repeated)
 
 
-def _combine_first_digests(image_digests: Iterable[bytes]) -> bytes:
+def combine_first_digests(image_digests: Iterable[bytes]) -> bytes:
     distinct_digests: dict[bytes, None] = {}
     for digest in itertools.islice(image_digests, _MAX_DIGEST_FRAME_COUNT):
         distinct_digests[digest] = None

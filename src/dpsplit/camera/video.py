@@ -4,7 +4,6 @@ import threading
 from collections.abc import Generator
 
 from dpsplit.camera.file_source import compute_file_digest as compute_file_digest
-from dpsplit.camera.file_source import compute_rgb_digest as compute_rgb_digest
 from dpsplit.camera.file_source import identify_recording as identify_recording
 from dpsplit.camera.file_source import probe_file, read_file_frames, read_first_file_picture
 from dpsplit.camera.live_connection import probe_live_source, read_first_live_picture

@@ -8,18 +8,11 @@ from dpsplit.clients.approval_policy import check_approval, is_installed_model
 from dpsplit.common.errors import ConflictError, InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.coordinator.registry import Candidate, Registry
 from dpsplit.detector.model import Model, load_initial_model
+from dpsplit.migrations.packaged_models import EARLIER_PACKAGED_DIGESTS
 from dpsplit.protocol.messages import ServingVersion
 from dpsplit.store.interface import Store
 from dpsplit.store.records import read_restore_marker
 from dpsplit.transport.runtime import Runtime
-
-_EARLIER_PACKAGED_DIGESTS = (
-    "0abd0dc83b956f8a044a68b799e14c230e243028897054a0a60f2b51fb851686",  # release 0.1, strict
-    "b72379d606224393145737780846d62c3b428b8e9902592e11e8e38ac5aba975",  # release 0.1, balanced
-    "b6730ab4942e93db73c6a228773fc2108c3df67e618dacfa2079ba97f4adc912",  # release 0.1, accurate
-    "f0d3dfc623459ef929797c854cb805b80c89ee095460e4bd3ee52f88ce5b7d7c",  # release 0.2, strict and balanced
-    "0c46c38b2e4fb7a863f0c16233d33ceb7f051df43a9f005ed94e7b5a6a4e735d",  # release 0.2, accurate
-)
 
 
 class Serving:
@@ -40,7 +33,7 @@ class Serving:
             # A restore without an operator's change log can lack the base of a later rollback.
             bases = await self._registry.read_unverified_versions([base_version])
             digest = bases[0].statement.digest if bases else b""
-            if digest.hex() not in _EARLIER_PACKAGED_DIGESTS or self._configuration.model.graph_directory:
+            if digest.hex() not in EARLIER_PACKAGED_DIGESTS or self._configuration.model.graph_directory:
                 return
             model_path = None
         content = load_initial_model(model_path).content

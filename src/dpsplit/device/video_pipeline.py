@@ -29,6 +29,7 @@ from dpsplit.device.problem_log import ProblemLog
 from dpsplit.device.result_files import FeedLines, LineFile
 from dpsplit.device.results import ResultFormat, discard_reply
 from dpsplit.device.transitions import DeliverResult
+from dpsplit.migrations.recording_digests import compute_rgb_digest
 from dpsplit.protocol.feed_messages import TrackedFrame
 from dpsplit.transport.runtime import Runtime
 
@@ -147,7 +148,7 @@ class VideoPipeline:
             source_digest=identity.digest if identity else None,
             hidden_frame_count=identity.hidden_frame_count if identity else 0,
             absent_frame_counts=count_absent_frames(job.properties.frame_times_s, job.properties.fps),
-            rgb_digest=None if source.is_live else video.compute_rgb_digest(source),
+            rgb_digest=None if source.is_live else compute_rgb_digest(source),
             file_digest=None if source.is_live else video.compute_file_digest(source),
             is_recording=job.is_recording,
             plan=job.plan,

@@ -9,7 +9,6 @@ from collections.abc import Callable, Collection
 from typing import NamedTuple
 
 import msgspec
-from msgspec import structs
 
 from dpsplit.common.errors import DpsplitError, FencedError, InvalidInputError, NoSpareCapacityError, UnavailableError
 from dpsplit.common.parallel import count_cores
@@ -144,10 +143,7 @@ class WorkerPool:
             device_id=device.name,
             incarnation=grant.incarnation,
             covered_total=grant.cumulative_total,
-            # A device of release 0.3 sends no tag, but a new enrolment changes its key.
-            camera=structs.replace(
-                request.camera, run_tag=request.camera.run_tag or int.from_bytes(device.key_digest[:4])
-            ),
+            camera=request.camera,
             is_from_other_district=request.home_edge != self._runtime.name,
             invited_round=invited_round,
             is_standby=request.is_standby,

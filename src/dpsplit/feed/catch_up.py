@@ -307,7 +307,6 @@ class CatchUp:
         progress, tail = self._edges.setdefault(endpoint.name, _ReadProgress()), b""
         numbers = await self._thread.run_function(lambda: self._thread.state.read_stored_numbers(endpoint.name))
         can_publish = self._runtime.configuration.feed is not None
-        position = next(reversed(numbers.items()), (0, 0))
         transferred_keys: list[ReportKey] = []
         while True:
             progress.is_queried.clear()
@@ -317,7 +316,6 @@ class CatchUp:
             gaps = {key: item for key, item in self._thread.state.gaps.items() if key in numbers}
             unpublished = {key: item for key, item in self._thread.state.unpublished_numbers.items() if key in numbers}
             request = ReadReportsRequest(
-                *position,
                 can_publish,
                 size_bytes,
                 numbers,
@@ -352,7 +350,7 @@ class CatchUp:
                     await asyncio.sleep(_POLL_INTERVAL_S)
                     continue
                 if response.reports:
-                    position, tail = (response.reports[-1].run_id, response.reports[-1].number), response.tail
+                    tail = response.tail
                     numbers |= {report.run_id: report.number for report in response.reports}
                 progress.first_unread_minute, progress.first_unread_at_s = response.first_unread_minute, start_s
                 if progress.remaining_count:

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from dpsplit.common import files, sqlite_files
 from dpsplit.common.errors import InvalidInputError, UnavailableError
-from dpsplit.feed import migration
+from dpsplit.migrations import feed_database
 from dpsplit.protocol.partitions import ALL_CAMERAS, Partition
 
 FILE_NAME = "feed.sqlite"
@@ -20,7 +20,7 @@ _APPLICATION_ID = int.from_bytes(b"dpfd")
 _RESERVE_NAME, _RESERVE_BYTES = "reserve", 2**17
 _SERVICE = "a running feed service"
 _SUBJECT = "the feed's database"
-# Tables that exist already are those of format version 1, which `migration` has not set aside.
+# Tables that exist already are those of format version 1, which `feed_database` has not set aside.
 _SCHEMA = f"""
     PRAGMA application_id = {_APPLICATION_ID};
     PRAGMA user_version = {FORMAT_VERSION};
@@ -62,12 +62,6 @@ _SCHEMA = f"""
     CREATE INDEX IF NOT EXISTS incidents_by_end ON incidents (end_s);
     CREATE INDEX IF NOT EXISTS server_incidents ON incidents (start_s) WHERE role != 'device';
 """
-# The rows of format version 2 have no checksum until they are archived.
-_CHECKED_TABLES = "pending_counts", "recent_counts"
-_UPGRADE_VERSION_2 = "".join(f"ALTER TABLE {name} ADD COLUMN checksum INTEGER;" for name in _CHECKED_TABLES)
-_VERSION_2_VIEWS = "".join(
-    f"CREATE TEMP VIEW {name} AS SELECT *, NULL AS checksum FROM main.{name};" for name in _CHECKED_TABLES
-)
 # A file of the same format version may lack these tables. report_queue.py describes the first two.
 _QUEUE_COLUMNS = """
     position INTEGER PRIMARY KEY AUTOINCREMENT, time_s REAL, edge TEXT, run_id INTEGER, number INTEGER,
@@ -120,7 +114,7 @@ def open_reader(path: Path) -> Iterator[sqlite3.Connection]:
     with contextlib.closing(connection):
         if format_version == 2:
             with sqlite_files.translate_errors(path):
-                connection.executescript(f"PRAGMA temp_store = MEMORY; {_VERSION_2_VIEWS}")
+                connection.executescript(f"PRAGMA temp_store = MEMORY; {feed_database.VERSION_2_VIEWS}")
         elif format_version != FORMAT_VERSION:
             raise UnavailableError(f"{path} has format version {format_version}; start the feed service to upgrade it")
         with run_transaction(connection):
@@ -143,13 +137,12 @@ def open_writer(path: Path, partition: Partition = ALL_CAMERAS) -> Iterator[sqli
                     _logger.info("creating %s; it receives the counts that the edges and other services hold", path)
                     connection.executescript(f"BEGIN; {_SCHEMA} {_PARTITION_SCHEMA.format(partition)} COMMIT;")
                 elif format_version == 2:
-                    connection.executescript(
-                        f"BEGIN; {_UPGRADE_VERSION_2} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;"
-                    )
+                    statements = f"{feed_database.UPGRADE_VERSION_2} PRAGMA user_version = {FORMAT_VERSION};"
+                    connection.executescript(f"BEGIN; {statements} COMMIT;")
                 elif format_version == 1:
                     with connection:
-                        connection.executescript(f"BEGIN; {migration.SET_ASIDE_TABLES} {_SCHEMA}")
-                        migration.convert_tables(connection)
+                        connection.executescript(f"BEGIN; {feed_database.SET_ASIDE_TABLES} {_SCHEMA}")
+                        feed_database.convert_tables(connection)
                 connection.executescript(f"BEGIN; {_OPTIONAL_SCHEMA} {_PARTITION_SCHEMA.format(ALL_CAMERAS)} COMMIT;")
                 (stored_partition,) = connection.execute("SELECT text FROM stored_partition").fetchone()
             if stored_partition != str(partition):

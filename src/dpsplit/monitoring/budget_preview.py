@@ -4,11 +4,11 @@ from collections.abc import Iterator, Mapping, Sequence
 
 from dpsplit.accountant import ledger
 from dpsplit.accountant.budget_options import get_cached_profile
-from dpsplit.accountant.frozen_ledger import FROZEN_CAPS, FROZEN_WINDOW_CAP_COUNT
 from dpsplit.accountant.ledger import Account, BudgetPlan
 from dpsplit.accountant.plan_changes import infer_usage
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.configuration.privacy import DAYS_PER_YEAR
+from dpsplit.migrations.frozen_ledger import FROZEN_CAPS, FROZEN_WINDOW_CAP_COUNT
 from dpsplit.privacy.accounting import COST_PER_EPSILON, compute_epsilon, convert_cost_to_rho, format_epsilon
 from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S, compute_hourly_spend, compute_max_feature_spend
 

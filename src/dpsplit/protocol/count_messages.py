@@ -91,7 +91,7 @@ def create_stream_id(run_tag: int) -> int:
 
 
 def can_share_releases(stream_id: int, other_stream_id: int) -> bool:
-    """Return whether two streams of one incarnation may belong to one run. Those of release 0.3 have no tag."""
+    """Return whether two streams of one incarnation may belong to one run. Stored ones may have no tag."""
     tags = stream_id >> _RANDOM_BIT_COUNT, other_stream_id >> _RANDOM_BIT_COUNT
     return tags[0] == tags[1] or min(tags) < 2**_RUN_TAG_BIT_COUNT
 
@@ -260,17 +260,13 @@ class GrantRange(NamedTuple):
 
 
 class ReadReportsRequest(Struct, frozen=True):
-    """Selects each run's reports above its entry in `stored_numbers`, which is 0 for an absent run.
+    """Selects each run's reports above its entry in `stored_numbers`, which is 0 for an absent run."""
 
-    Without `stored_numbers`, it selects those that follow `run_id` and `number`, or all if the edge lacks that run.
-    """
-
-    run_id: Count = 0
-    number: Count = 0
     can_publish: bool = False
     target_size_bytes: Annotated[int, Meta(ge=1, le=2**22)] = 2**16
-    stored_numbers: dict[Count, Count] | None = None
-    publisher_id: Count = 0  # if set, `should_publish` is repeated until this publisher has stored the report
+    stored_numbers: dict[Count, Count] = {}
+    # `should_publish` is repeated until this publisher has stored the report.
+    publisher_id: Annotated[int, Meta(ge=1)] = 1
     is_publisher_ready: bool = True  # if not, it gets `should_publish` only while no other publisher is ready
     unpublished_numbers: dict[Count, Count] = {}  # by run: the first stored report that waits for the broker
     transferred_keys: list[ReportKey] = []  # of the previous response's `transferred_reports`, which are now queued

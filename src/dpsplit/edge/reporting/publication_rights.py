@@ -34,9 +34,8 @@ class PublicationRights:
 
     def record_poll(self, request: ReadReportsRequest) -> None:
         """End the grants that the publisher has completed, and transfer to it those of absent publishers."""
-        if not (publisher_id := request.publisher_id):
-            return
-        now_s, stored_numbers = time.monotonic(), request.stored_numbers or {}
+        publisher_id = request.publisher_id
+        now_s, stored_numbers = time.monotonic(), request.stored_numbers
         is_ready = request.can_publish and request.is_publisher_ready
         if not is_ready or now_s > self._polled_at_s.get(publisher_id, now_s) + _MAX_POLL_INTERVAL_S:
             self._ready_since_s.pop(publisher_id, None)
@@ -71,20 +70,19 @@ class PublicationRights:
                 self.unsaved_owners[report.run_id, report.number] = publisher_id
 
     def mark_rights(self, request: ReadReportsRequest, reports: Iterable[NumberedReport]) -> None:
-        """Set `should_publish` of the publisher's reports. A service of release 0.3 gets each offer once."""
+        """Set `should_publish` of the publisher's reports."""
         for report in reports:
             numbers = self._grants.get((request.publisher_id, report.run_id), [])
             report.should_publish = bisect.bisect_right(numbers, report.number) > bisect.bisect_left(
                 numbers, report.number
             )
-        self._grants = {key: numbers for key, numbers in self._grants.items() if key[0]}
 
     def list_transfers(self, request: ReadReportsRequest) -> list[ReportKey]:
         """Return some of the reports that pass to the publisher, and whose counts it has stored."""
         keys: list[ReportKey] = []
         for (owner, run_id), numbers in self._grants.items():
-            if request.publisher_id and owner == -request.publisher_id:
-                start_number, stored_number = 0, (request.stored_numbers or {}).get(run_id, 0)
+            if owner == -request.publisher_id:
+                start_number, stored_number = 0, request.stored_numbers.get(run_id, 0)
                 for first_number, last_number in *request.gaps.get(run_id, ()), (stored_number + 1, 0):
                     start_index = bisect.bisect_left(numbers, start_number)
                     end_index = bisect.bisect_right(numbers, min(first_number - 1, stored_number))

@@ -151,7 +151,7 @@ class ReportLog:
         A skipped report is granted too, so that it has a publisher once it can be read.
         """
         reports, size_bytes, remaining_count = [], 0, 0
-        stored_numbers = self._get_stored_numbers(request)
+        stored_numbers = request.stored_numbers
         partition, inherited_keys = request.partition, []
         partition_numbers = self._stored_numbers.setdefault(partition, {})
         published_position = max(item for other, item in self._published_positions.items() if other.contains(partition))
@@ -305,7 +305,7 @@ class ReportLog:
         self._gap_scan_times_s = {key: time_s for key, time_s in self._gap_scan_times_s.items() if time_s > now_s}
         for run_id, gaps in request.gaps.items():
             for first_number, last_number in gaps:
-                key = run_id, first_number, min(last_number, (request.stored_numbers or {}).get(run_id, 0))
+                key = run_id, first_number, min(last_number, request.stored_numbers.get(run_id, 0))
                 if key in self._gap_scan_times_s:
                     continue
                 is_empty = True
@@ -358,12 +358,6 @@ class ReportLog:
         self._read_error_times_s[position] = first_s, now_s
         return now_s - first_s
 
-    def _get_stored_numbers(self, request: ReadReportsRequest) -> Mapping[int, int]:
-        if request.stored_numbers is not None or request.run_id not in self._last_numbers:
-            return request.stored_numbers or {}
-        earlier_runs = itertools.takewhile(lambda item: item[0] != request.run_id, self._last_numbers.items())
-        return dict(earlier_runs) | {request.run_id: request.number}
-
     def _delete_stored_reports(self) -> None:
         def is_stored(row: tuple[int, int, int]) -> bool:
             _, run_id, number = row
@@ -373,7 +367,7 @@ class ReportLog:
             requests = [
                 item
                 for item in self._gap_requests.values()
-                if item.partition == partition and number <= self._get_stored_numbers(item).get(run_id, 0)
+                if item.partition == partition and number <= item.stored_numbers.get(run_id, 0)
             ]
             is_in_gaps = bool(requests) and all(item.is_in_gap(run_id, number) for item in requests)
             return number <= self._stored_numbers[partition].get(run_id, 0) and not is_in_gaps

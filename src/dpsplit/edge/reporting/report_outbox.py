@@ -153,7 +153,7 @@ class ReportOutbox:
 
     def _read_memory(self, request: ReadReportsRequest) -> ReadReportsResponse:
         """A service never returns to a lower number, so a run waits while its next report is only on the disk."""
-        numbers, unread = {request.run_id: request.number} | (request.stored_numbers or {}), []
+        numbers, unread = dict(request.stored_numbers), []
         for report in (*self._recent_reports, *self._unwritten_reports):
             number = numbers.get(report.run_id, 0)
             if report.number == number + 1 or report.number > number >= self._written_numbers.get(report.run_id, 0):
@@ -165,7 +165,7 @@ class ReportOutbox:
         reports = unread[:_MAX_MEMORY_RESPONSE_REPORT_COUNT]
         reports = [structs.replace(report, should_publish=request.can_publish) for report in reports]
         remaining_count = len(unread) - len(reports)
-        if self._log and not self.problem and request.stored_numbers is not None:  # a later poll reads the slow disk
+        if self._log and not self.problem:  # a later poll reads the slow disk
             remaining_count += self._log.count_unread_reports(numbers)
         return ReadReportsResponse(reports, remaining_count)
 

@@ -1,10 +1,10 @@
-"""Upgrades a database of format version 1, in one transaction. Its archived counts and incidents are not rewritten."""
+"""Upgrades a feed service's database of format version 1 or 2, in one transaction."""
 
 import itertools
 import sqlite3
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from dpsplit.feed import camera_setups, count_records
 from dpsplit.feed.camera_setups import CameraSetup
@@ -18,6 +18,12 @@ _CONVERTED_TABLES = ("layouts", "class_sets", "recent_counts", "actions")
 SET_ASIDE_TABLES = "DROP TABLE crossing_spans; DROP TABLE reporters; DROP TABLE tokens;" + "".join(
     f"ALTER TABLE {name} RENAME TO old_{name};" for name in _CONVERTED_TABLES
 )
+# The rows of format version 2 have no checksum until they are archived.
+_CHECKED_TABLES = "pending_counts", "recent_counts"
+UPGRADE_VERSION_2 = "".join(f"ALTER TABLE {name} ADD COLUMN checksum INTEGER;" for name in _CHECKED_TABLES)
+VERSION_2_VIEWS = "".join(
+    f"CREATE TEMP VIEW {name} AS SELECT *, NULL AS checksum FROM main.{name};" for name in _CHECKED_TABLES
+)
 
 
 class _OldCameraRecord(Struct):
@@ -26,6 +32,7 @@ class _OldCameraRecord(Struct):
 
 
 def convert_tables(connection: sqlite3.Connection) -> None:
+    """Convert the tables of SET_ASIDE_TABLES. Archived counts and incidents are not rewritten."""
     execute = connection.execute
     execute("INSERT INTO class_sets SELECT * FROM old_class_sets ORDER BY class_set_id")
     _convert_setups(connection)
@@ -48,7 +55,7 @@ def _convert_setups(connection: sqlite3.Connection) -> None:
     execute, setups = connection.execute, {}
     for layout_id, device_id, content in execute("SELECT * FROM old_layouts ORDER BY layout_id").fetchall():
         setups[device_id] = setup = CameraSetup(decode_message(content, CameraLayout))
-        names = encode_message(get_shape_names(setup.layout))
+        names = encode_message(structs.replace(get_shape_names(setup.layout), has_events=False))
         execute("INSERT INTO layouts VALUES (?, ?, ?, 0)", [layout_id, device_id, names])
     execute(
         "UPDATE layouts SET is_current = 1 WHERE layout_id IN (SELECT max(layout_id) FROM layouts GROUP BY device_id)"
