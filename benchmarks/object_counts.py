@@ -33,7 +33,7 @@ from adaptive_noise import track_with_controller
 from real_cameras import CAMERAS, compute_count_error
 
 _MIDDLE = (0.3, 0, 0.7, 1)
-# Each camera with labelled trajectories, and its zone as (x0, y0, x1, y1). The last four guided no constant.
+# Each camera with labelled trajectories, and its zone as (x0, y0, x1, y1). No constant was fitted to the last four.
 ZONES = {
     "pets": (0.35, 0.25, 0.8, 0.75),
     "shopfront": (0.25, 0.38, 0.6, 0.8),

@@ -8,6 +8,7 @@ from dpsplit.protocol.camera_layout import CameraLayout, Line, Zone
 from dpsplit.protocol.count_messages import MOVEMENT_EVENT, TRACK_EVENT, VISIT_EVENT
 from dpsplit.tracking.counting import TrackCounter
 from dpsplit.tracking.records import FRAME_DTYPE, MAX_TRACK_COUNT, TRACK_ROW_DTYPE, TrackedFrames
+from dpsplit.tracking.scene_states import SCENE_STATES
 
 FPS = 10
 LETTERBOX = Letterbox(256, 192)
@@ -28,10 +29,10 @@ class Camera:
         self.events = []
         self._timestamp_ms = first_timestamp_ms
 
-    def add_frames(self, frames):
+    def add_frames(self, frames, state="clear"):
         for items in frames:
             self._timestamp_ms = (self._timestamp_ms + 1000 // FPS) % 2**32
-            frame = np.array([(0, 0, self._timestamp_ms, 0, 0, 0, len(items))], FRAME_DTYPE)
+            frame = np.array([(0, 0, self._timestamp_ms, 0, SCENE_STATES.index(state), 0, len(items))], FRAME_DTYPE)
             tracks = np.zeros(len(items), TRACK_ROW_DTYPE)
             for index, (track_id, x, y, speed) in enumerate(items):
                 box = x - 6, y - 30, x + 6, y
@@ -71,6 +72,11 @@ def test_a_broken_track_is_one_object_with_one_visit_and_its_movements(second_tr
 def test_a_distant_or_late_track_is_another_object(gap_frame_count, start_x, y):
     frames = build_walk(70, 104) + [[]] * gap_frame_count + build_walk(start_x, start_x + 30, track_id=2, y=y)
     assert Camera().add_frames(frames).count_events()[0] == 2
+
+
+def test_no_track_is_joined_in_a_flagged_scene():
+    frames = build_walk(40, 104) + [[]] * 6 + build_walk(116, 220, track_id=2)
+    assert Camera().add_frames(frames, "crowded").count_events() == (2, 2, [(1, 2)])
 
 
 def test_people_abreast_are_two_objects():

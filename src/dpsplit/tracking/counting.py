@@ -441,7 +441,7 @@ def count_frame(
             occupant_count += 1
     scene.has_new_zones = False
     for index in iterate_bits(due_bits):
-        event_count = objects.report_object(scene, items, index, frame.timestamp_ms, output.events, event_count)
+        event_count = objects.report_object(scene, items, index, frame, output.events, event_count)
     if layout.line_count:
         crossing_count = _find_crossings(layout, arrays.paths[frame.session_id], tracked, frame_index, output.crossings)
     if crossing_count:

@@ -1,8 +1,8 @@
 """Joins broken tracks into objects, and finds each object's appearance, visits to zones and movements between lines.
 
-A track becomes a candidate with its first counted box. While it is young, it can continue an object whose track has
-vanished nearby, and then inherits that object's state. Otherwise it is a new object, which is reported once it has
-lasted and moved. journal/objects-from-tracks.md has the measurements.
+A track becomes a candidate with its first counted box. While it is young and the scene is clear, it can continue an
+object whose track has vanished nearby, and then inherits that object's state. Otherwise it is a new object, which is
+reported once it has lasted and moved. journal/objects-from-tracks.md has the measurements.
 """
 
 import math
@@ -15,6 +15,7 @@ from dpsplit.tracking.bits import iterate_bits
 from dpsplit.tracking.compilation import Array, Record, compile_inline
 from dpsplit.tracking.lines import compute_distance
 from dpsplit.tracking.records import MAX_TRACK_COUNT, build_dtype
+from dpsplit.tracking.scene_states import CLEAR
 
 # A candidate is an object after this time with counted boxes, and this distance in its extents.
 _MIN_DURATION_MS = 500
@@ -231,12 +232,13 @@ def _inherit_state(item: Record, other: Record, events: Array, count: int) -> in
 
 
 @compile_inline
-def report_object(scene: Record, objects: Array, index: int, now_ms: int, events: Array, count: int) -> int:
+def report_object(scene: Record, objects: Array, index: int, frame: Record, events: Array, count: int) -> int:
     """Add an object's appearance and visits to `events` if they are due, and return the new `count`.
 
     Call this after `follow_object` for all of the frame's boxes, which tells the objects that have none.
     """
-    item = objects[index]
+    item, now_ms = objects[index], frame.timestamp_ms
+    item.is_candidate &= frame.state == CLEAR  # In a flagged scene, a new track is mostly another object.
     if item.is_candidate:
         item.is_candidate = _get_age_ms(now_ms, item.start_timestamp_ms) < _MAX_CANDIDATE_AGE_MS
         other_index = _find_predecessor(scene, objects, item, now_ms)
