@@ -94,15 +94,35 @@ The second row's attackers model their errors as correlated, but were not adapte
 each. The suppression's ramps probably make an overlapping box depend on the head there.
 
 With the network on one frame in 4, the separations of the six appearances rise from 10, 16, 7, 0.9, 2.3 and 0.1 to 14, 23, 11, 1.0, 10 and 0.8. At one in 8 they are 34, 43, 10, 1.3, 19 and 1.9, and `known_secret` has 60% in 10 s.
-The other attackers gain nothing from that, so it is probably detail that only an exact copy repeats: the template's samples are whole pixels, and a match's weight is a steep power of its cost. A fresh random offset of
-each template is untried. Extrapolation was not run through these attackers at those strides.
+[Smoother shifting](shifted-candidates.md#an-attacker-with-the-secret) has removed that gain.
 
 Before the suppression was limited to head-sized, centred parts, and told the drift, `exact_video` had 5.5 / 24 and `estimated_warp` 6.2 / 27. Right counts cost that gain.
 
-## What stands in the way (bug 1071)
+## People who stay (bug 1071)
 
-A person who sits in front of the camera enters the background. The detector then loses the body for some heads, and boxes the moving head alone. Nothing is left to suppress it, and whether anything is
-released depends on the head. On Intel's head pose videos, screening gave 6.9% and 17.1% before. No variant had less than 3.8% and 10.3%; that one accepted bodies from a score of 0.17. Most of the best-identified
-entries there are the gallery's false detections, such as foliage, but we kept the gallery.
+A person who sits in front of the camera enters the background. On Intel's head pose videos, the body's score then has a mean of 0.15 to 0.6, depending on the head. That is the whole ramp of the emission, so a head's cells per release ranged from 0 to 0.95. Below 0.22 the body also stopped suppressing its head's box.
 
-The remedy is in the weights: near people with swapped heads, also with the body in the background. The large network has not been trained that way.
+An earlier attempt had accepted bodies from a score of 0.17, and concluded that only new weights could help. It had looked at candidates above 0.15, as the audit does. **The body is nearly always there, below that score:** with every head, it is above 0.08 in at least 85% of the frames.
+
+These are screening figures of the linear classifier, with 100 heads, four clips of each video and 800 or 1,200 trials, so a standard error of 0.5. A *close-up* is an upright box with an extent above 70 to 90. The tracks' mAP50 is the mean of 16 cameras, and varies by 0.005. The last column is `known_secret` with 24 heads, on two appearances in a crowd and one in a shop, where it has 31% without a remedy.
+
+| Variant | One person | Two | Tracks' mAP50 | `known_secret` |
+| --- | --- | --- | --- | --- |
+| Before | 8.4% | 3.1% | 0.601 | 31% |
+| A person's close-up gets the score 0.7, from 0.15 to 0.22 | 4.2% | 1.6% | 0.590 | |
+| The same, and an oracle removes the heads' boxes | 1.8% | 1.5% | | |
+| From 0.08 to 0.12 | 1.9% | 1.8% | | |
+| The same for all classes | 2.1% | 1.5% | 0.582 | |
+| 0.45 is added instead | 2.6% | 1.8% | | |
+| People only, while close-ups have been anywhere in view for 7 s | | | | 40% |
+| Scores are scaled by the best one's, where close-ups have been at that position for 7 s | 2.6% | 1.6% | | 40% |
+| **The product:** the same, after 35 to 50 s | 2.4% | 1.8% | Unchanged on 15 | 31% |
+
+- **Raised scores help the attacker with the video.** Faint boxes in a crowd appear and vanish with any change of the picture, and raising them releases that. So the remedy must apply only where it is needed. A person enters the background after half of the camera's uptime, or at most 150 s, so the presence is a running mean at first, with a time constant of 30 s later.
+- **Without that condition it also cost tracks:** 0.06 on `aisle`, where a shelf is a faint vehicle. With it, no score changes on 17 of 18 cameras. On `stroller`, where the camera moves through a crowd, some score is raised in 39% of the frames.
+- The local result keeps the network's scores.
+- The audit now runs the network on an appearance's earlier frames too, since they decide the presence.
+
+## What stands in the way
+
+Where the network finds no body at all, a moving head can still be released alone, and the head decides whether it is. One of three synthetic people does that. The remedy is in the weights: near people with swapped heads, with the body in the background. The approver's measurement does not include the raised scores.

@@ -8,9 +8,9 @@ A board that is too slow runs the network on one frame in 2 to 8. It extrapolate
 
 A release must be continuous in the pixels, or another face gives other boxes. In a prototype, a Kalman tracker separated two heads by 77 where the full rate gave 4. The prototype's template matching took its templates from the 24 best boxes after greedy suppression, which is a threshold and an order.
 
-`detector/shifting.py` has neither. Every candidate above a score of 0.15 is its own template, the search returns a weighted mean of all displacements, and a candidate takes the weighted mean of the results of the candidates that overlap it. All weights are ramps. Nothing outlasts a detection. Sampling is by the nearest pixel of the warped frame, so an attacker without the secret cannot predict it.
+`detector/shifting.py` has neither. Every candidate above a score of 0.15 is its own template, the search returns a weighted mean of all displacements, and a candidate takes the weighted mean of the results of the candidates that overlap it. All weights are ramps. Nothing outlasts a detection. It samples the warped frame, so an attacker without the secret cannot predict it.
 
-The audit, with 24 heads and six real appearances, finds no gain at 1 in 4 or 8 for an attacker without the secret. **One who knows the secret gains:** 27% of the heads at the full rate, 37% at 1 in 4 and 60% at 1 in 8. The likely cause is that the nearest pixel and the power of 24 are continuous only on average, and amplify a small change of a box. A fresh random offset of each template's samples is untried.
+The first version was continuous only on average, and leaked; [a later section](#an-attacker-with-the-secret) has the remedy.
 
 That is up to 192 templates instead of 24. It is affordable because the search steps by the template's own pitch: one window of 16 x 16 samples serves all 81 displacements, and a displacement is an offset into the flattened window, so the comparison is one vectorized loop. The prototype gathered 5,184 samples per box; this gathers 448. The weights are a power of the cost by squaring, without a logarithm or an exponential. A frame with 175 candidates takes 0.3 ms on cold caches.
 
@@ -61,6 +61,40 @@ Through `dpsplit up` and `serve device`, with `highway` over RTSP, the large net
 People, under three secrets: `night_street` 49 / 52 / 55, `square` 23 / 24 / 21, and `stroller` 18 / 22 / 25. The device's mAP50 on those three is 0.57 / 0.55 / 0.50.
 
 The limit is the full rate's error. What remains is an object that enters between two detections, and is released up to seven frames late.
+
+## An attacker with the secret
+
+With the settings above, the audit's `known_secret` attacker identified 27% of 24 heads at the full rate, 37% at 1 in 4 and 60% at 1 in 8. Nobody had measured the extrapolation that it replaced.
+
+These are screening figures at 1 in 8, from cached detections of six real appearances, in 1,152 trials with a standard error of 1.4. *Separation* is `evidence.compute_separation`, summed over the six. The AP50 is that of the table above, on `freeway`, `approach` and `pets`.
+
+| Variant | Separation | Identified | AP50 |
+| --- | --- | --- | --- |
+| Boxes stay where they were | 29 | 20% | 0.13 |
+| **Release 0.3's extrapolation** | 75 | **33%** | 0.13 |
+| **The settings above** | 128 | **59%** | 0.755 |
+| The same, with one head's pixels for all, and each head's own boxes | 111 | | |
+| The same, with one head's boxes for all, and each head's own pixels | 40 | | |
+| Bilinear samples | 100 | | 0.767 |
+| Four bilinear samples each | 90 | | 0.773 |
+| **Bilinear samples and a power of 12.** The next rows each change one thing of this. | 76 | | 0.763 |
+| A template that starts lower | 53 | | 0.746 |
+| No change of the size | 55 | | 0.708 |
+| Sharing from any overlap, not from 0.2 | 62 | | 0.764 |
+| 6 added to each difference, not 2 | 63 | | 0.756 |
+| Three times the distance penalty | 64 | | 0.736 |
+| Shares by the squared score | 97 | | 0.757 |
+| A template of the whole box | 90 | | 0.764 |
+| Lower, any overlap, and 6 added | | 31% | 0.742 |
+| The same with nearest pixels | | 38% | 0.703 |
+| The same with bilinear ones, and no change of an upright box's size | | 27% | 0.739 |
+| The lower template and 6 added only for upright boxes | | 29% | 0.770 |
+| **The product:** 10 added for those, which also take no growth from their neighbours | | **28%** | **0.770** |
+
+- **Most of the leak was amplified, not seen.** A head moves its box by a fraction of a pixel, the template then has other samples, and seven searches in a row multiply the difference. The head's own pixels gave a third as much.
+- **The softer match is only for upright boxes.** For all boxes, it raised the count error of `highway` at 1 in 8 from 3% to 10%, probably since the shorter template also shortens the search, and those cars move down the picture.
+- **Random offsets were not built.** They would turn the amplified part into noise, but the audit gives this attacker the camera's own run, so it would have had to become an attacker with a mean of other runs: a weaker one. A smooth function needs no such change.
+- An upright box compares one scale instead of three, so a skipped frame of PETS got cheaper in spite of the interpolation: 410 to 320 microseconds.
 
 ## The flag
 
