@@ -9,6 +9,7 @@ answers queries. At the end, every camera's stored count must equal what its wor
 import argparse
 import asyncio
 import contextlib
+import functools
 import gc
 import itertools
 import json
@@ -46,12 +47,20 @@ from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.camera_layout import CameraLayout, Line
 from dpsplit.protocol.codec import decode_message, encode_message
-from dpsplit.protocol.control_room_messages import LIST_CAMERAS, QUERY_COUNTS, CamerasRequest, CountsRequest
+from dpsplit.protocol.control_room_messages import (
+    GET_LAYOUTS,
+    LIST_CAMERAS,
+    QUERY_COUNTS,
+    CamerasRequest,
+    CountsRequest,
+    LayoutsRequest,
+)
 from dpsplit.protocol.feed_messages import LIVENESS_INTERVAL_S, StreamLiveness
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.partitions import Partition
 from dpsplit.scenes.sprites import CLASS_NAMES
 from dpsplit.simulation.feed_observer import LAYOUT
+from dpsplit.transport.rpc_client import retry_unavailable
 from dpsplit.transport.runtime import Runtime
 
 import numpy as np
@@ -279,7 +288,8 @@ async def measure_drain(room: ControlRoom, device_ids: list[str]) -> dict[str, A
         await asyncio.sleep(15)
         while True:
             called_at_s = time.monotonic()
-            response = await room.call_method(LIST_CAMERAS, CamerasRequest(random.sample(device_ids, 200)))
+            request = CamerasRequest(random.sample(device_ids, 200))
+            response = await retry_unavailable(functools.partial(room.call_method, LIST_CAMERAS, request))
             durations_s.append(time.monotonic() - called_at_s)
             ages_s.append(max(time.time() - (camera.last_release_at_s or 0) for camera in response.cameras))
             offloading_counts.append(response.state_counts["offloading"])
@@ -293,10 +303,16 @@ async def measure_drain(room: ControlRoom, device_ids: list[str]) -> dict[str, A
             await asyncio.gather(*map(room.count_crossings, last_ids.values()))
             break
     drain_s = time.monotonic() - start_s
+    while True:  # the start also reads every camera's lines
+        with contextlib.suppress(UnavailableError):
+            await room.call_method(GET_LAYOUTS, LayoutsRequest(list(last_ids.values())))
+            break
+    lines_s = time.monotonic() - start_s
     await poll_until(lambda: asyncio.sleep(0, ages_s or task.done()))
     task.cancel()
     return {
         "drain_s": round(drain_s),
+        "lines_read_s": round(lines_s),
         "min_offloading_count": min(offloading_counts),
         "max_state_age_s": round(max(ages_s), 1),
         "state_query_s": describe_durations(durations_s),

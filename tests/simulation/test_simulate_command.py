@@ -183,8 +183,8 @@ def test_full_device_has_a_link_process(tmp_path):
 
 
 @pytest.mark.cluster
-@pytest.mark.parametrize("service_count", [1, 2])
-def test_counts_outlive_the_disks_of_feed_services(tmp_path, service_count):
+@pytest.mark.parametrize(("service_count", "partition_count"), [(1, 1), (2, 1), (2, 2)])
+def test_counts_outlive_the_disks_of_feed_services(tmp_path, service_count, partition_count):
     faults = [
         {"at_s": at_s, "action": action, "role": "feed", "index": index % service_count, "duration_s": 2}
         for index, (at_s, action) in enumerate([(8, "wipe_disk"), (16, "rollback_disk")])
@@ -192,7 +192,7 @@ def test_counts_outlive_the_disks_of_feed_services(tmp_path, service_count):
     table = {
         "seed": 3,
         "duration_s": 22,
-        "cluster": {"edge_count": 1, "feed_service_count": service_count},
+        "cluster": {"edge_count": 1, "feed_service_count": service_count, "feed_partition_count": partition_count},
         "faults": faults,
     }
     table["fleet"] = {"device_count": 12, "fps": 10, "precomputed_fraction": 1, "bus_fraction": 0, "clip_count": 4}

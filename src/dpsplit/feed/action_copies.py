@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import sqlite3
 import time
 from collections.abc import Callable
 from typing import NoReturn
@@ -20,11 +21,17 @@ _PAUSE_FACTOR = 9  # during an import, the same entries are read again and again
 _MAX_COMMIT_DELAY_S = 300
 
 
+def read_probe_keys(connection: sqlite3.Connection) -> set[str]:
+    """Return the highest and the newest saved key, which differ after a step back. A restore loses one, or no entry."""
+    query = "SELECT key FROM store_entries WHERE key GLOB ? || '*' ORDER BY {} DESC LIMIT 1"
+    return {key for order in ("key", "rowid") for (key,) in connection.execute(query.format(order), [ACTION_PREFIX])}
+
+
 class ActionCopies:
     def __init__(self, store: Store, thread: StateThread, service_name: str) -> None:
         self._store, self._thread, self._service_name = store, thread, service_name
         self._after_key = ""
-        self._probe_keys: set[str] = set()  # the highest and the newest saved key, which differ after a step back
+        self._probe_keys: set[str] = set()
 
     async def run_forever(self, get_change_count: Callable[[], int]) -> NoReturn:
         """`get_change_count` rises after each change of the store's setups, which a restore is too."""
@@ -64,13 +71,12 @@ class ActionCopies:
         self._after_key = start_key
 
     async def _save_rows(self, rows: list[tuple[str, bytes]]) -> None:
-        def save_rows(_: float) -> list[str]:
+        def save_rows(_: float) -> set[str]:
             connection = self._thread.state.connection
             connection.executemany("INSERT OR IGNORE INTO store_entries VALUES (?, ?)", rows)
-            query = "SELECT key FROM store_entries WHERE key GLOB ? || '*' ORDER BY rowid DESC LIMIT 1"
-            return [key for (key,) in connection.execute(query, [ACTION_PREFIX])]
+            return read_probe_keys(connection)
 
-        self._probe_keys = {max(rows)[0], *await self._thread.run_transaction(save_rows)}
+        self._probe_keys = await self._thread.run_transaction(save_rows)
 
 
 def _is_layout_action(key: str, content: bytes, partition: Partition) -> bool:

@@ -13,7 +13,7 @@ from typing import NoReturn
 
 from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.common.tasks import run_concurrently
-from dpsplit.feed.action_copies import ActionCopies
+from dpsplit.feed.action_copies import ActionCopies, read_probe_keys
 from dpsplit.feed.camera_setups import (
     CAMERA_PREFIX,
     CameraSetup,
@@ -134,9 +134,12 @@ class SetupFollower:
 
     async def _read_contents(self) -> dict[str, bytes]:
         state, copies, prefix = self._thread.state, self._contents, CAMERA_PREFIX
-        if self._change_entries is None:  # the database also has the log of the changes
-            query, prefix = "SELECT key, value FROM store_entries", "feed/"
-            copies = await self._thread.run_function(lambda: dict(state.connection.execute(query)))
+        if self._change_entries is None:  # the database also has the log of the changes, which is larger
+            probe_keys = await self._thread.run_function(lambda: read_probe_keys(state.connection))
+            if not all([await self._store.get_entry(key) for key in probe_keys]):
+                prefix = "feed/"
+            query = "SELECT key, value FROM store_entries WHERE key GLOB ? || '*'"
+            copies = await self._thread.run_function(lambda: dict(state.connection.execute(query, [prefix])))
         while True:
             entries = await self._store.scan_prefix(prefix if copies else CAMERA_PREFIX)
             if not await restore_entries(

@@ -12,7 +12,7 @@ from dpsplit.clients.feed_client import call_any_service
 from dpsplit.common.errors import UnavailableError
 from dpsplit.common.files import write_file_atomically
 from dpsplit.common.tasks import run_concurrently
-from dpsplit.configuration.endpoints import Endpoint
+from dpsplit.configuration.endpoints import Endpoint, get_partition
 from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.protocol.camera_layout import CameraLayout, Line, Zone
 from dpsplit.protocol.codec import decode_message, encode_message
@@ -133,7 +133,7 @@ class FeedObserver:
             else:
                 observations.answers.append(Answer(time.monotonic(), service.name, response.series, True))
 
-        await run_concurrently(*map(query_device, self._observations))
+        await run_concurrently(*map(query_device, filter(get_partition(service).has_device, self._observations)))
 
 
 def load_feed_observations(history_directory: Path) -> dict[str, DeviceObservations]:

@@ -156,7 +156,8 @@ class ClusterSettings(Settings):
     edge_count: Integer = Field(default=2, ge=1, le=64)
     edge_worker_count: Integer | None = Field(default=None, ge=1, le=64)  # default: from load and core count
     accountant_count: Integer = Field(default=1, ge=1, le=64)
-    feed_service_count: Integer = Field(default=1, ge=1, le=8)
+    feed_service_count: Integer = Field(default=1, ge=1, le=8)  # per partition
+    feed_partition_count: Literal[1, 2, 4, 8, 16] = 1
     store: Annotated[Literal["sqlite", "etcd"], Keyword] = "sqlite"
     round_interval_s: Number = Field(default=600, ge=5)
 
@@ -167,7 +168,7 @@ class ClusterSettings(Settings):
             Role.ACCOUNTANT: self.accountant_count,
             Role.COORDINATOR: 2 if is_replicated else 1,
             Role.EDGE: self.edge_count,
-            Role.FEED: self.feed_service_count,
+            Role.FEED: self.feed_service_count * self.feed_partition_count,
         }.get(role, 1)
 
 
