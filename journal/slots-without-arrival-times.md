@@ -64,6 +64,12 @@ The first version added a share of every delay to the interval. Steady callers d
 | The end of the plan, and so a backlog, sets the slot of a model change. | It is a fixed number of slots ahead. |
 | A file's period comes from a benchmark that other cameras slow down. | A service starts at the file's own rate, and slows down by requests. |
 
+## Timing audit
+
+Commit 073e3b6c, three runs of 80 s with random seeds on an idle machine. None of the 13 cases leaked, at limits of 0.17 to 0.22 bit/s. They now include eight cameras in phase. The control with output leaked 4.95, 0.62 and 0.33 bit/s, and the one without 0.67, 0 and 0. No control has eight cameras, so the audit does not show that it would have found the shared thread's channel.
+
+One live camera with rounds every 15 s missed 30 to 32 of 1,186 slots with real-time priority, 5 to 6 without it, and 2 to 3 without rounds. I did not find the cause. My guess is the rounds' work in the prioritized event loop, which then precedes the reader on their one core.
+
 ## Late labels
 
 Under contention, 1 in 7,200 and 1 in 1,125 results had said `offloaded` after 150 ms. Reading the code gave four causes. I did not reproduce them one by one.
@@ -74,6 +80,10 @@ Under contention, 1 in 7,200 and 1 in 1,125 results had said `offloaded` after 1
 - Linux gives merged segments the later time, so a frame that had waited in the socket looked younger.
 
 The check now directly precedes the `write` or the return, with 1.5 ms left, and the deadline counts from the earlier of the arrival and the time at which the timestamp made the frame due. What remains is a preemption between that check and the system call, or of the reader.
+
+With a process that takes half of the device's core, round trips of 110 and 118 ms and a reader at real-time priority, none of 2,816 results was `offloaded` and late, although 216 were `offloaded` after 145 ms. Seven local ones were late. On the idle machine it was none of 33,762, and one local result.
+
+The tutorial ran from a fresh clone behind a relay of 90 ms, for 120 s, on cores that other tests shared. It gave 66 crossings without a flag, and 97.0% on time. Its reader had no priority, and read two `offloaded` results after 150 and 153 ms. That run cannot tell the reader's delay from the device's.
 
 ## Latency
 
