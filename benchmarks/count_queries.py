@@ -178,15 +178,19 @@ def write_day(path: Path, camera_count: int, keys: list[SeriesKey], key: files.F
     return np.array([(totals * is_line).sum(1), observed_s], np.int32)
 
 
+async def enroll_fleet(room: ControlRoom, device_ids: list[str]) -> None:
+    plan = build_default_plan(room.configuration)
+    async with open_operator_client(room.operator) as client:
+        await client.enroll_devices({name: Enrollment(secrets.token_bytes(32), plan) for name in device_ids})
+
+
 async def create_deployment(directory: Path, camera_count: int) -> dict[str, float]:
     fleet = build_fleet(camera_count)
     device_ids = fleet.device_ids.tolist()
     (directory / "labels.csv").write_text(format_labels(fleet))
     room = ControlRoom(directory / "deployment")
     async with room.run_servers():
-        async with open_operator_client(room.operator) as client:
-            plan = build_default_plan(room.configuration)
-            await client.enroll_devices({name: Enrollment(secrets.token_bytes(32), plan) for name in device_ids})
+        await enroll_fleet(room, device_ids)
         await apply_layouts(room.operator, dict.fromkeys(device_ids, LAYOUT))
         start_s = time.monotonic()
         await room.run_command("labels", "import", directory / "labels.csv")
