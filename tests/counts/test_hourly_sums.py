@@ -212,6 +212,14 @@ def test_hours_are_divided_where_the_services_local_hours_start(service, monkeyp
     assert service.query_series(boundaries) == expected_series
 
 
+@pytest.mark.xfail(reason="bug 1160: a file divides its hours only for the service's own time zone")
+def test_days_of_another_zone_are_whole_after_their_minutes_have_expired(service):
+    boundaries = build_zone_boundaries("Asia/Kolkata", "1d", "2026-10-25")[:2]
+    expected_series = service.query_series(boundaries, uses_files=False)
+    service.delete_minutes()
+    assert service.query_series(boundaries) == expected_series
+
+
 @pytest.mark.parametrize("partition", [ALL_CAMERAS, Partition(1, 32)])
 def test_received_files_complete_the_hours_that_a_service_has(service, tmp_path, partition):
     """The new service has an hour that the files lack, and for the same partition, fewer reports of another."""

@@ -57,6 +57,7 @@ async def test_the_report_leads_with_the_worst_camera_and_keeps_the_kinds_of_cla
         await room.run_command("revoke", "gate-2")
         await apply_layouts(room.operator, {"bus-1": msgspec.structs.replace(LAYOUT, zones=())}, reason=MARKUP)
         report = await room.run_command("privacy-report", "--output", "report.html", "--json")
+        assert "90 days, and per camera and hour for 730 days" in (tmp_path / "report.html").read_text()
         assert ".html" in await room.run_command("privacy-report", "--output", "report.PDF", expected_status=2)
         await room.kill_server()
         text = await room.run_command("privacy-report")

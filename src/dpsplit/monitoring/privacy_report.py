@@ -127,6 +127,9 @@ async def build_privacy_report(client: OperatorClient) -> tuple[dict[str, Any], 
         "unreported_cameras": unreported_ids,
         "limits": LIMITS,
         "retention_days": max((item.retention_days for item in configuration.feed_services), default=None),
+        "hourly_retention_days": max(
+            (max(item.retention_days, item.hourly_retention_days) for item in configuration.feed_services), default=None
+        ),
         "has_broker": configuration.feed is not None,
         "fleet": msgspec.to_builtins(summary),
         "max_spend": _describe_spend(summary),

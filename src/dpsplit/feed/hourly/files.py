@@ -169,14 +169,17 @@ class HourlyDirectory:
     def __init__(self, path: Path, partition: Partition) -> None:
         self.path = path
         self.partition = partition
+        self.has_damaged_files = False  # as of the last listing or verification
         self._files: dict[str, HourlyFile] = {}  # by name
         self._verifications: dict[str, tuple[int, float]] = {}  # by name: the file's change time, and the time
 
     def list_names(self) -> list[str]:
         try:
-            return os.listdir(self.path)  # noqa: PTH208
+            names = os.listdir(self.path)  # noqa: PTH208
         except FileNotFoundError:
-            return []
+            names = []
+        self.has_damaged_files = any(name.endswith(DAMAGED_SUFFIX) for name in names)
+        return names
 
     def list_files(self, days: range | None = None, shards: Iterable[int] = range(SHARD_COUNT)) -> list[HourlyFile]:
         """Return the files of `days` and `shards`, unverified. A crash can leave several for one key."""
@@ -241,3 +244,4 @@ class HourlyDirectory:
     def _set_aside(self, path: Path) -> None:
         _logger.error("%s is damaged; it is derived or copied again if its minutes or a peer's file exist", path)
         path.rename(path.with_name(path.name + DAMAGED_SUFFIX))
+        self.has_damaged_files = True

@@ -71,7 +71,7 @@ class HourlyKeeper:
 
     def may_lack_hours(self, start_minute: int) -> bool:
         """Return whether a peer may have hours from `start_minute` on that are neither in a file nor stored here."""
-        if self._has_incoming_files or self.directory.list_damaged_files():
+        if self._has_incoming_files or self.directory.has_damaged_files:
             return True
         has_asked_peers = all(peer.name in self._copied_at_s for peer in self._list_peers())
         return start_minute < 60 * self._get_min_stored_hour() and not has_asked_peers
