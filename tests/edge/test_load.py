@@ -64,24 +64,37 @@ def test_one_stall_does_not_lower_the_capacity(estimator):
     assert estimator.frame_duration_s == pytest.approx(1e-4, rel=0.02)
 
 
-@pytest.mark.parametrize(
-    ("excess_count", "stall_s", "expected_duration_s"),
-    [(20, 0, 5e-4), (20, 0.3, 5e-4), (-5, 0, 1e-4)],
-    ids=["overload", "overload_and_stall", "draining"],
-)
-def test_growing_queue_shows_the_capacity_at_once(estimator, excess_count, stall_s, expected_duration_s):
+@pytest.mark.parametrize("stall_s", [0, 0.3])
+def test_lasting_overload_shows_the_capacity(estimator, stall_s):
     """The worker gets a fifth of a core."""
     now_s = 1
-    for index in range(45):
-        duration_s = 0.01 + stall_s * (index == 1)
-        estimator.record_chunk(20, 20, 0)
-        estimator.record_queue(1000, excess_count, now_s)
+    for index in range(50):
+        duration_s = 0.01 + stall_s * (index == 20)
+        estimator.record_chunk(18, 26, 8)
+        estimator.record_backlog(0.05, now_s)
         estimator.record_batch(duration_s, 0.002)
         now_s += duration_s
-    assert estimator.compute_max_frame_rate(now_s) == pytest.approx(1 / expected_duration_s, rel=0.1)
-    assert estimator.frame_duration_s == pytest.approx(1e-4, rel=0.1)
-    assert estimator.compute_max_frame_rate(now_s + 5) == 1 / estimator.frame_duration_s
-    assert estimator.is_saturated(now_s) == (excess_count > 0)
+        estimator.measure_capacity(now_s)
+    assert estimator.max_chunk_size == pytest.approx(20, abs=1)
+    assert estimator.compute_max_frame_rate(now_s) == pytest.approx(2000, rel=0.1)
+    assert estimator.compute_spare_frame_rate(6000, now_s) == pytest.approx(0.68 * 2000 - 6000, rel=0.05)
+    assert estimator.compute_max_frame_rate(now_s + 5) == pytest.approx(10_000, rel=0.1)
+
+
+def test_saturation_without_losses_does_not_lower_the_capacity(estimator):
+    for index in range(100):
+        estimator.record_chunk(20, 20, index == 15)
+        estimator.record_backlog(0.05 * (index < 20), 1 + 0.01 * index)
+        estimator.record_batch(0.002, 0.002)
+        estimator.measure_capacity(1 + 0.01 * index)
+    assert estimator.is_saturated(2) and estimator.compute_max_frame_rate(2) == pytest.approx(10_000)
+
+
+@pytest.mark.parametrize("excess_count", [1, -1])
+def test_only_a_growing_queue_saturates(estimator, excess_count):
+    for index in range(45):
+        estimator.record_queue(1000, excess_count, 1 + 0.01 * index)
+    assert estimator.is_saturated(1.5) == (excess_count > 0)
 
 
 def test_capacity_follows_the_share_of_a_core(estimator):

@@ -101,6 +101,7 @@ def start_batch(
     now_s: float,
     wall_time_s: float,
     frame_duration_s: float,
+    max_chunk_size: int,
     max_wait_s: float,
     is_saturated: bool,
 ) -> tuple[int, int, int, int, int, float]:
@@ -120,7 +121,7 @@ def start_batch(
             set_status(entry, Status.STOPPED.value)
     datagram_count, has_more = batch_socket.receive_datagrams(arrays.secure.socket)
     request_count = _queue_requests(arrays, datagram_count, now_s, wall_time_s)
-    limits = Limits(frame_duration_s, max_wait_s, is_saturated, has_more)
+    limits = Limits(frame_duration_s, max_chunk_size, max_wait_s, is_saturated, has_more)
     longest_wait_s = scheduling.select_chunk(arrays.scheduler, limits, now_s)
     return request_count, counts.live_count, counts.event_count, counts.chunk_size, counts.spec_index, longest_wait_s
 

@@ -13,6 +13,7 @@ _SOURCE_PATTERNS = (
     "edge/admission.py",
     "edge/batch_*.py",
     "edge/compilation.py",
+    "edge/load.py",
     "edge/request_queue.py",
     "edge/scheduling.py",
     "edge/secure_socket.py",

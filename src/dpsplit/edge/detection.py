@@ -75,8 +75,9 @@ class DetectionService:
         """Return the number of new requests. Call this again at once while `waiting_count` is positive."""
         load = self.load
         now_s = time.monotonic()
+        frame_duration_s = 1 / load.compute_max_frame_rate(now_s)
         request_count, live_count, event_count, chunk_size, spec_index, longest_wait_s = self._start_batch(
-            now_s, time.time(), load.frame_duration_s, load.max_wait_s, load.is_saturated(now_s)
+            now_s, time.time(), frame_duration_s, load.max_chunk_size, load.max_wait_s, load.is_saturated(now_s)
         )
         if event_count:
             self._handle_events(event_count)

@@ -13,18 +13,15 @@ timely release as soon as that cannot be served within its deadline and `max_wai
 
 from typing import NamedTuple
 
-import numpy as np
-
 from dpsplit.edge import admission, request_queue
 from dpsplit.edge.compilation import compile_inline, copy_items
+from dpsplit.edge.load import CHUNK_DURATION_S
 from dpsplit.edge.reporting.exchange import Releases
 from dpsplit.edge.request_queue import MAX_WAITING_COUNT, WAITING, RequestQueue, add_event, set_status
 from dpsplit.edge.secure_socket import REQUEST_HEADER_BYTES
 from dpsplit.protocol.datagrams import FEED_DEADLINE_S, Status
 from dpsplit.tracking.compilation import Array, Record
 
-# A chunk's replies leave together, and the socket is read between chunks. The fixed cost is about 3% of this.
-_CHUNK_DURATION_S = 0.002
 # Refusals after the deadline per pass, in chunk sizes, since sending a whole burst's would delay timely releases.
 _LATE_REFUSAL_FACTOR = 2
 _BUSY_LATE_REFUSAL_FACTOR = 0.25  # if those have filled the chunk
@@ -33,7 +30,8 @@ _MAX_SHORT_BACKLOG_COUNT = 3
 
 
 class Limits(NamedTuple):
-    frame_duration_s: float
+    frame_duration_s: float  # by which a release delays the next
+    max_chunk_size: int
     max_wait_s: float
     is_saturated: bool
     has_unread_requests: bool  # they may be timely, so the chunk takes no late release
@@ -94,7 +92,7 @@ def _take_release(arrays: SchedulerArrays, slot: int, now_s: float) -> None:
 
 @compile_inline
 def _is_late(entry: Record, wait_s: float, now_s: float) -> bool:
-    return bool(now_s + wait_s + _CHUNK_DURATION_S > entry.deadline_s)
+    return bool(now_s + wait_s + CHUNK_DURATION_S > entry.deadline_s)
 
 
 @compile_inline
@@ -113,7 +111,7 @@ def _add_to_backlog(session: Record, entry: Record, pass_number: int, is_late: b
 def _is_backlog_urgent(session: Record, entry: Record, position: int, limits: Limits, now_s: float) -> bool:
     """Return whether `entry`, which is in the backlog of `session`, ranks as a timely release."""
     if limits.is_saturated:
-        return position * limits.frame_duration_s > max(_CHUNK_DURATION_S, (entry.deadline_s - now_s) / 2)
+        return position * limits.frame_duration_s > max(CHUNK_DURATION_S, (entry.deadline_s - now_s) / 2)
     return bool(session.has_timely_end and session.backlog_count <= _MAX_SHORT_BACKLOG_COUNT)
 
 
@@ -206,7 +204,7 @@ def select_chunk(arrays: SchedulerArrays, limits: Limits, now_s: float) -> float
     counts = arrays.queue.counts[0]
     counts.pass_number += 1
     counts.chunk_size = 0
-    max_chunk_size = min(len(arrays.chunk.session_ids), int(np.ceil(_CHUNK_DURATION_S / limits.frame_duration_s)))
+    max_chunk_size = min(len(arrays.chunk.session_ids), limits.max_chunk_size)
     longest_wait_s = _take_timely_releases(arrays, limits, max_chunk_size, now_s)
     refusal_factor = _LATE_REFUSAL_FACTOR if counts.chunk_size < max_chunk_size else _BUSY_LATE_REFUSAL_FACTOR
     if not limits.has_unread_requests:

@@ -76,6 +76,7 @@ class Worker:
             now_s = time.monotonic()
             cpu_time_s = time.thread_time()
             service.load.record_batch(now_s - start_s, cpu_time_s - start_cpu_time_s)
+            service.load.measure_capacity(now_s)
             if now_s - end_s - (cpu_time_s - end_cpu_time_s) > timeout_s + MIN_STALL_DURATION_S:
                 service.load.record_stall(now_s)
             has_work = bool(service.waiting_count or self._commands or self._feed.has_pending_layouts)

@@ -173,7 +173,8 @@ class Injector:
             async with controller.pause_worker():
                 yield
         elif fault.cpu_fraction is not None:
-            async with controller.limit_cpu(fault.cpu_fraction, fault.cpu_period_s):
+            limit_time = controller.limit_workers if fault.action is Action.LIMIT_WORKERS else controller.limit_cpu
+            async with limit_time(fault.cpu_fraction):
                 yield
         elif fault.action is Action.FILL_DISK:
             async with controller.hold_state("disk_full"):

@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import shutil
 import signal
+import subprocess
+import sys
 from collections.abc import AsyncIterator, Callable, Sequence
 from pathlib import Path
 from typing import Literal
@@ -12,10 +14,13 @@ import psutil
 
 from dpsplit.launcher.processes import Launcher, Process
 from dpsplit.protocol.identity import Role
+from dpsplit.simulation import duty_cycle
 from dpsplit.simulation.full_disk import set_disk_state
 
 _CRASH_RESTART_DELAY_S = 1
 _STOP_TIMEOUT_S = 2
+_CPU_PERIOD_S = 0.2
+_WORKER_PERIOD_S = 0.03  # so short that a worker loses capacity, and notices no stall
 _WAKE_UP_SAMPLE_S = 0.1
 
 
@@ -56,13 +61,9 @@ class ProcessController:
         """Stop the edge's worker that wakes most often, since others may hold no session. The edge may replace it."""
         workers = []
         with contextlib.suppress(psutil.NoSuchProcess):
-            if (process := self.process) and process.process_id is not None and process.exit_code is None:
-                children = psutil.Process(process.process_id).children(recursive=True)
-                counts = {
-                    child: child.num_ctx_switches().voluntary for child in children if child.net_connections("udp")
-                }
-                await asyncio.sleep(_WAKE_UP_SAMPLE_S)
-                workers = sorted(counts, key=lambda child: counts[child] - child.num_ctx_switches().voluntary)[:1]
+            counts = {worker: worker.num_ctx_switches().voluntary for worker in self._list_workers()}
+            await asyncio.sleep(_WAKE_UP_SAMPLE_S)
+            workers = sorted(counts, key=lambda worker: counts[worker] - worker.num_ctx_switches().voluntary)[:1]
             for worker in workers:
                 worker.suspend()
         try:
@@ -71,6 +72,29 @@ class ProcessController:
             with contextlib.suppress(psutil.NoSuchProcess):
                 for worker in workers:
                     worker.resume()
+
+    @contextlib.asynccontextmanager
+    async def limit_workers(self, cpu_fraction: float) -> AsyncIterator[None]:
+        """Let the edge's present workers run for only `cpu_fraction` of every `_WORKER_PERIOD_S`."""
+        process_ids = []
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process_ids = [worker.pid for worker in self._list_workers()]
+        arguments = map(str, (cpu_fraction * _WORKER_PERIOD_S, _WORKER_PERIOD_S, *process_ids))
+        # An interrupt of the terminal must not end it while the workers are stopped.
+        program = await asyncio.create_subprocess_exec(
+            sys.executable, "-IS", duty_cycle.__file__, *arguments, stdin=subprocess.PIPE, start_new_session=True
+        )
+        try:
+            yield
+        finally:
+            await program.communicate(b"\n")
+
+    def _list_workers(self) -> list[psutil.Process]:
+        process = self.process
+        if process is None or process.process_id is None or process.exit_code is not None:
+            return []
+        children = psutil.Process(process.process_id).children(recursive=True)
+        return [child for child in children if child.net_connections("udp")]
 
     @contextlib.asynccontextmanager
     async def hold_state(self, state: Literal["down", "paused", "disk_full"]) -> AsyncIterator[None]:
@@ -84,14 +108,14 @@ class ProcessController:
         await self.apply_state()
 
     @contextlib.asynccontextmanager
-    async def limit_cpu(self, cpu_fraction: float, period_s: float) -> AsyncIterator[None]:
-        """Let the process and its descendants run for only `cpu_fraction` of every `period_s`."""
+    async def limit_cpu(self, cpu_fraction: float) -> AsyncIterator[None]:
+        """Let the process and its descendants run for only `cpu_fraction` of every `_CPU_PERIOD_S`."""
 
         async def alternate_states() -> None:
             while not has_ended.is_set():
                 async with self.hold_state("paused"):
-                    await asyncio.sleep((1 - cpu_fraction) * period_s)
-                await asyncio.sleep(cpu_fraction * period_s)
+                    await asyncio.sleep((1 - cpu_fraction) * _CPU_PERIOD_S)
+                await asyncio.sleep(cpu_fraction * _CPU_PERIOD_S)
 
         has_ended = asyncio.Event()
         async with asyncio.TaskGroup() as task_group:

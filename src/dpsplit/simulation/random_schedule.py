@@ -9,9 +9,8 @@ from dpsplit.protocol.identity import Role
 from dpsplit.simulation.scenario import LEADER, SIGNAL_ACTIONS, SIMULATED_ROLES, TRIGGER_EVENTS, Action, Scenario
 
 # A further action would change the schedule of every seed.
-RANDOM_ACTIONS = [
-    action for action in Action if action not in (Action.DELAY_LINK, Action.STALL_LINK, Action.CHANGE_ADDRESS)
-]
+_OMITTED_ACTIONS = (Action.DELAY_LINK, Action.STALL_LINK, Action.CHANGE_ADDRESS, Action.LIMIT_WORKERS)
+RANDOM_ACTIONS = [action for action in Action if action not in _OMITTED_ACTIONS]
 _MEAN_INTERVAL_S = 3
 _DURATIONS_S = (0.2, 1, 2, 4, 8, 15)
 _CLOCK_OFFSETS_S = (-86_400, -60, -3, 3, 60, 86_400)

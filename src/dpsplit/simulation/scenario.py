@@ -18,7 +18,6 @@ from dpsplit.protocol.identity import Role
 from dpsplit.scenes.clips import Condition
 from dpsplit.simulation.trace import load_trace
 
-_DEFAULT_CPU_PERIOD_S = 0.2
 LEADER = "leader"
 SIMULATED_ROLES = (*SERVER_ROLES, Role.DEVICE)
 MAX_DEVICE_COUNT = 1_000_000
@@ -65,6 +64,7 @@ class Action(enum.StrEnum):
     DROP_DATAGRAMS = "drop_datagrams"
     SLOW_LINK = "slow_link"
     PAUSE_WORKER = "pause_worker"
+    LIMIT_WORKERS = "limit_workers"
     FILL_DISK = "fill_disk"
     CLOCK_SKEW = "clock_skew"
     LIMIT_CPU = "limit_cpu"
@@ -80,6 +80,7 @@ SIGNAL_ACTIONS = (Action.KILL, Action.PAUSE, *DISK_ACTIONS)
 STOPPING_ACTIONS = (Action.PAUSE, Action.LIMIT_CPU)
 _ROLES_BY_ACTION = {
     Action.PAUSE_WORKER: (Role.EDGE,),
+    Action.LIMIT_WORKERS: (Role.EDGE,),
     Action.DROP_DATAGRAMS: (Role.EDGE, Role.DEVICE),
     Action.CHANGE_ADDRESS: (Role.DEVICE,),
 }
@@ -100,7 +101,6 @@ class Fault(Settings):
     offset_s: Number | None = None
     rate_kbit_s: Number | None = Field(default=None, ge=1)
     cpu_fraction: Number | None = Field(default=None, gt=0, lt=1)
-    cpu_period_s: Number = Field(default=_DEFAULT_CPU_PERIOD_S, ge=0.01, le=10)
     peer_role: Annotated[Role, BeforeValidator(_check_role)] | None = None  # limits a partition to this role's links
     on_event: str | None = None
 
@@ -114,7 +114,11 @@ class Fault(Settings):
             ("offset_s", self.action is Action.CLOCK_SKEW, f"action = {self.action.value!r}"),
             ("delay_ms", self.action is Action.DELAY_LINK, f"action = {self.action.value!r}"),
             ("rate_kbit_s", self.action is Action.SLOW_LINK, f"action = {self.action.value!r}"),
-            ("cpu_fraction", self.action is Action.LIMIT_CPU, f"action = {self.action.value!r}"),
+            (
+                "cpu_fraction",
+                self.action in (Action.LIMIT_CPU, Action.LIMIT_WORKERS),
+                f"action = {self.action.value!r}",
+            ),
         ):
             value = getattr(self, key)
             if is_required and value is None:
@@ -123,8 +127,6 @@ class Fault(Settings):
                 raise ValueError(f"{key} = {value!r} does not apply to {cause}")
         if self.role not in (roles := _ROLES_BY_ACTION.get(self.action, SIMULATED_ROLES)):
             raise ValueError(f"action = {self.action.value!r} needs a role among {', '.join(roles)}")
-        if self.cpu_period_s != _DEFAULT_CPU_PERIOD_S and self.action is not Action.LIMIT_CPU:
-            raise ValueError(f"cpu_period_s = {self.cpu_period_s:g} does not apply to action = {self.action.value!r}")
         if self.ramp_s and self.duration_s is None:
             raise ValueError(f"ramp_s = {self.ramp_s:g} needs the key duration_s, after which the targets return")
         if self.peer_role is not None and self.action is not Action.PARTITION:

@@ -27,7 +27,8 @@ _MAX_LAG_FRAME_COUNT = 15
 _FAULT_MARGIN_S = 5.0
 _CLOCK_READ_DELAY_S = 2.0  # within which an edge's workers date by a new reading of its clock
 _SKEW_TOLERANCE_S = 0.5  # of an edge's measurement
-_HARMLESS_ACTIONS = ("clock_skew", "drop_datagrams", "pause_worker")  # they keep no report from a feed service
+# These keep no report from a feed service.
+_HARMLESS_ACTIONS = ("clock_skew", "drop_datagrams", "pause_worker", "limit_workers")
 
 
 def check_device_feed(history: DeviceHistory, observations: DeviceObservations | None) -> None:
