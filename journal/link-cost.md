@@ -31,8 +31,10 @@ They were measured only together.
 
 The reserve was first checked on every 30th sequence number, in place of every 8th. Devices that start together have the same numbers, so a quarter of a fleet renewed its grants in one frame interval. Four simulations all fell to 85% on time in their thirteenth second, whatever their fault. Each device now draws its own phase.
 
-## What stands in the way
+## What stood in the way
 
 A frame takes about 1,400 interpreter instructions in 32 calls, of which the sessions and the queue have a third. No function has more than a tenth. With 5,000 devices, half of the time is cache misses on about 20 objects and their floats. Arrays across devices would remove those, but a real camera has one device, and the logic must exist once.
+
+[The simulator now compiles these methods](compiled-links.md) on state with a C layout. Interpreted, that state is slower: `link_cost.py` gives 35 to 47 microseconds with 10 devices, against 14 to 17 in three simultaneous runs at a905d724. `ctypes` fields get none of the interpreter's specialised instructions, and a reply's whole header is decoded again. A real camera pays that once per frame. Its link process imports no compiler, and takes the same 0.57 s and 93 MB to load.
 
 Two hooks remain for the simulator: `Budget.initial_age_s` and `suspend_video_timeout`. Each sets a state that a real run reaches only by waiting.

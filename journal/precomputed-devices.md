@@ -194,7 +194,7 @@ The interpreter has 71% of the samples, the kernel 10%, NumPy 7% and OpenSSL 2%.
 
 The limit is about 10 microseconds: the prototype in C drove real sessions at 6 to 9 without noise or records. The core alone takes 26 to 29 in a loop over 500 or more devices, so no driver reaches 40 while the core is interpreted. Compiling everything else would leave an estimated 100 to 140.
 
-Two steps remain, in this order:
+Two steps remained, and [both were then built](compiled-links.md):
 
 1. **Compile the core's healthy path from the product's own source.** Numba's records have attributes, so a function of `state.sequence` runs interpreted on a camera's object, and compiled on a row of a fleet's array. The budget, bucket, controller and session counters would have to become one flat state, and the check that runs twice a second would have to be part of it. Faults would still run interpreted.
 2. **Run a device on its events' times, not the host's.** A request waits at least 30 ms in the simulated link. A process could therefore run up to that far behind, in large batches, with the kernel's arrival times, and send on time from a compiled thread. Today its lag counts as the product's latency, so a process gets only 1,500 frames/s.

@@ -112,13 +112,15 @@ class ScriptedEdge:
 class Process:
     """Device i has the sessions 2i and 2i + 1."""
 
-    def __init__(self, deployment, directory, phases_s, fps):
+    def __init__(self, deployment, directory, phases_s, fps, draws):
         self.directory = directory
         self.fps = fps
+        self.draws = draws
         self.edge = ScriptedEdge()
         self.table = FaultTable.create(directory / "table", [Role.EDGE, Role.DEVICE])
         self.socket = SharedSocket(256)
         self.clock = EventClock()
+        self.delayed_datagrams = []  # of a link with a fault
         self.start_s = time.monotonic() + 10_000
         self.now_s = self.start_s
         self.devices = [self._build_device(deployment, *pair) for pair in enumerate(phases_s)]
@@ -146,6 +148,7 @@ class Process:
             1,
             {"edge": 0},
             delay.draw_round_trip_s,
+            lambda time_s, callback: self.delayed_datagrams.append(callback),
             open_inner_channel=functools.partial(self.socket.open_channel, index),
             max_advance_s=MAX_ADVANCE_S,
             get_time_s=self.clock.get_time_s,
@@ -164,7 +167,7 @@ class Process:
             camera=Camera(view=CameraView(fps=self.fps, warp_secret=b"unused")),
             home_edge="edge",
             scene=BankCamera(types.SimpleNamespace(frames=[None]), 0, 0),
-            draws=ClipDraws([OBJECTS] * DRAW_COUNT),
+            draws=ClipDraws(self.draws),
             has_labels=False,
             update_source=None,
             run_update=None,
@@ -227,8 +230,8 @@ def compile_before_seeding():
 async def start_process(deployment, tmp_path):
     processes = []
 
-    def start_process(phases_s=(0.01,), fps=FPS):
-        processes.append(Process(deployment, tmp_path, phases_s, fps))
+    def start_process(phases_s=(0.01,), fps=FPS, draws=(OBJECTS,) * DRAW_COUNT):
+        processes.append(Process(deployment, tmp_path, phases_s, fps, draws))
         return processes[-1]
 
     yield start_process
@@ -297,7 +300,8 @@ async def test_compiled_link_sends_and_delivers_what_the_interpreted_one_does(
         activity = 200 * (header.sequence % 250 < 20)
         return header._replace(offered_edge_key=header.sequence // 50, edge_latency_ms=3), bytes([activity, 7, 0])
 
-    process = start_process(fps=fps)
+    # With these statuses and the replies' activity, the controller chooses each of its three costs.
+    process = start_process(fps=fps, draws=[OBJECTS] + [OBJECTS._replace(status=0)] * (DRAW_COUNT - 1))
     process.edge.change_reply = change_reply
     process.run_frames(30)
     _, actions = replay_inputs(process, monkeypatch)
@@ -365,6 +369,35 @@ async def test_each_frame_is_released_after_the_real_wait_or_skipped_if_its_lag_
             assert reply["time_s"] - requests["time_s"][is_same & (requests["channel"] == reply["channel"])][0] >= (
                 ROUND_TRIP_S
             )
+
+
+@pytest.mark.parametrize("row", [0, 1], ids=["edge", "device"])
+async def test_no_datagram_passes_a_partition_in_compiled_code(start_process, row):
+    process = start_process()
+    process.runner.schedule_slots(process.start_s, 3, process.start_s)
+    process.run_batches(1)
+    process.table.partition_counts[row] = 1
+    process.table.link_fault_counts[row] = 1
+    cut_at_s = process.now_s
+    request_count = len(process.edge.requests[0])
+    process.run_batches(1)
+    assert len(process.delayed_datagrams) >= FPS
+    for transmit_datagram in process.delayed_datagrams:
+        transmit_datagram()
+    process.run_batches(0.008)
+    assert len(process.edge.requests[0]) == request_count >= FPS
+    assert process.read_records(0, RecordKind.REPLY)["time_s"].max() <= cut_at_s
+
+
+async def test_no_release_exceeds_the_grant_in_compiled_code(start_process):
+    process = start_process()
+    budget = process.devices[0].driver.machine.budget
+    budget.granted_total = 20 * budget.limits.cap
+    process.run_frames(10)
+    assert process.devices[0].driver._account._is_low.is_set()
+    spend = process.read_records(0, RecordKind.RELEASE)["cost"].sum()
+    assert budget.granted_total - budget.min_cost < spend <= budget.granted_total
+    assert len(process.read_records(0, RecordKind.RESULT)) == 10 * FPS
 
 
 async def test_canary_in_a_reply_is_found(start_process):
