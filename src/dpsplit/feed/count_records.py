@@ -3,6 +3,7 @@
 import hashlib
 import zlib
 from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from numpy.typing import NDArray
@@ -25,6 +26,7 @@ SHARD_COUNT = 16
 _KEY_FIELDS = ("layout_id", "class_set_id", "series", "minute")
 _COMPRESSED_FIELDS = ("minute", "class_set_id", "series", "total", "peak")
 _MAX_HOUR_BYTES = 2**26
+_CHECK_THREAD_COUNT = 2
 
 Records = NDArray[np.void]
 
@@ -101,10 +103,19 @@ def _decompress_content(content: bytes) -> bytes:
 
 
 def check_compressed_contents(contents: Iterable[bytes]) -> None:
-    """Raise InvalidInputError if a result of `compress_records` differs from its checksum."""
-    try:
-        for content in contents:
+    """Raise InvalidInputError if a result of `compress_records` differs from its checksum.
+
+    This is three quarters of the time of copying an hour, and zlib releases the interpreter lock, so threads share it.
+    """
+
+    def check_part(part: list[bytes]) -> None:
+        for content in part:
             _decompress_content(content)
+
+    rows = list(contents)
+    try:
+        with ThreadPoolExecutor(_CHECK_THREAD_COUNT) as executor:
+            list(executor.map(check_part, (rows[index::_CHECK_THREAD_COUNT] for index in range(_CHECK_THREAD_COUNT))))
     except (zlib.error, ValueError) as error:
         raise InvalidInputError(f"malformed records of counts: {error}") from error
 
