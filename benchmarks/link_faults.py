@@ -15,7 +15,7 @@ from pathlib import Path
 import tomli_w
 
 SCENARIO_DIRECTORY = Path(__file__).parents[1] / "examples" / "scenarios" / "load"
-SHOWN_SECOND_COUNT = 8
+SHOWN_SECOND_COUNT = 10
 
 
 def build_scenario(name, assignments, skipped_s):
@@ -56,6 +56,8 @@ def summarize_report(report, scenario):
         "on_time_percent": round(100 * report["frames"]["offloaded"] / report["frames"]["eligible"], 2),
         "opened_sessions": sum(seconds["opened_sessions"]),
         "first_edge_rates": report["edges"]["edge-0"]["served_by_second"][::5],
+        "edge_us_per_frame": report["cpu_microseconds_per_frame"]["edge"],
+        "edge_p99_ms": max(edge["edge_ms"]["p99"] or 0 for edge in report["edges"].values()),
     }
     if report["trace"]:
         summary["trace"] = {key: round(value, 4) for key, value in report["trace"].items()}

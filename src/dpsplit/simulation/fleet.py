@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from dpsplit.configuration.rounds import RoundSettings
 from dpsplit.protocol.identity import Role
 from dpsplit.scenes.clips import Condition
-from dpsplit.simulation.scenario import Scenario
+from dpsplit.simulation.scenario import Action, Scenario
 
 # A denser process has fuller batches. At these limits, its frames use a sixth of a core.
 _MAX_PROCESS_FRAME_RATE = 6000
@@ -57,12 +57,16 @@ def _deal_devices(plans: Sequence[DevicePlan], count: int) -> list[DeviceProcess
 
 
 def _compute_failover_frame_rate(plans: Sequence[DevicePlan], scenario: Scenario) -> float:
-    """Return the highest frame rate of `plans` whose home edges fail at one time."""
-    districts_by_time: dict[float, set[object]] = collections.defaultdict(set)
+    """Return the highest frame rate of `plans` whose home edges fail, or whose links are late, at one time."""
+    fractions_by_time: dict[float, dict[object, float]] = collections.defaultdict(dict)  # by district
     for fault in scenario.faults:
         if fault.role is Role.EDGE:
-            districts_by_time[fault.at_s].add(fault.index)
-    rates = (sum(plan.fps for plan in plans if plan.district in districts) for districts in districts_by_time.values())
+            fractions_by_time[fault.at_s][fault.index] = 1
+        elif fault.action in (Action.DELAY_LINK, Action.STALL_LINK) and fault.fraction:
+            fractions_by_time[fault.at_s].setdefault(fault.district, fault.fraction)
+    rates = (
+        sum(plan.fps * fractions.get(plan.district, 0) for plan in plans) for fractions in fractions_by_time.values()
+    )
     return max(rates, default=0)
 
 

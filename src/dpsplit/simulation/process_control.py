@@ -20,7 +20,7 @@ from dpsplit.simulation.full_disk import set_disk_state
 _CRASH_RESTART_DELAY_S = 1
 _STOP_TIMEOUT_S = 2
 _CPU_PERIOD_S = 0.2
-_WORKER_PERIOD_S = 0.03  # so short that a worker loses capacity, and notices no stall
+_WORKER_PERIOD_S = 0.01  # so short that a worker loses capacity, and notices no stall
 _WAKE_UP_SAMPLE_S = 0.1
 
 
