@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import shutil
 import sqlite3
+import subprocess
+import sys
 import time
 import tomllib
 
@@ -34,6 +36,7 @@ from tests.support.command import start_command, wait_for_text
 from tests.support.control_room import DEFAULT_ROLES, ControlRoom, poll_until, run_in_background
 from tests.support.deployment import wait_until
 from tests.support.feed import LAYOUT, WALK, ScriptedWorker
+from tests.support.releases import FIXED_THIRD_RELEASE_COMMIT, extract_release
 
 DEVICE_IDS = [f"camera-{index}" for index in range(8)]
 HALVES = {"low": "0/2", "high": "1/2"}
@@ -199,7 +202,7 @@ async def test_every_answer_is_right_while_a_service_is_split_and_its_parts_fail
             connection.executescript("UPDATE copied_counts SET records = x'00'")
         await room.kill_server(name="b-1-of-2")
         await count_walk()
-        minutes = [60 * hours[0], 60 * hours[0] + 1]
+        minutes = [60 * hours[1], 60 * hours[1] + 1]
         assert await fetch_service_totals(room, services[2], minutes) is None
         assert await fetch_totals(room) == ledger.found
 
@@ -208,6 +211,44 @@ async def test_every_answer_is_right_while_a_service_is_split_and_its_parts_fail
 
         expected_event_count = sum(ledger.found.values()) - HISTORY_HOUR_COUNT * len(DEVICE_IDS)
         await poll_until(lambda: asyncio.sleep(0, len(set(list_event_keys()))), expected_event_count.__eq__)
+
+
+# Each camera has had 20 sessions in 40 hours. The edge also has a session that repeats the first one's crossing.
+RELEASED_PROGRAM = """
+import sys, time
+from pathlib import Path
+from dpsplit.edge.reporting.report_log import ReportLog
+from dpsplit.feed import database
+from tests.feed import test_state
+
+test_state.START_MINUTE = int(time.time() // 60) - 40 * 60
+with database.open_writer(Path(sys.argv[1], "feed", "feed", "feed.sqlite")) as connection:
+    service = test_state.Service(connection)
+    for index, session in enumerate([*range(21), 0]):
+        for device_id in sys.argv[2:]:
+            service.edge.add_second(service.time_s, [100 * session + 50], device_id=device_id, session_epoch=index)
+        if index < 20:
+            service.store_reports(service.edge.reports)
+            service.advance_time(7100)
+ReportLog(Path(sys.argv[1], "edge", "edge-0")).write_changes(service.edge.reports[-30:], b"", {})
+"""
+
+
+async def test_the_counts_and_claims_of_the_last_release_reach_each_part_whole(tmp_path):
+    room = ControlRoom(tmp_path / "fleet", service_names=("feed", *HALVES), partitions=HALVES)
+    options = extract_release(FIXED_THIRD_RELEASE_COMMIT, tmp_path)
+    command = [sys.executable, "-c", RELEASED_PROGRAM, room.directory / "data", *DEVICE_IDS]
+    await asyncio.to_thread(subprocess.run, command, cwd=tmp_path, check=True, **options)
+    async with room.run_servers(DEFAULT_ROLES[:2]):
+        await room.start_server()
+        await asyncio.gather(*(room.start_server(name=name) for name in HALVES))
+        async with room.run_scripted_edge(has_layout=False):
+            for service in room.configuration.feed_services:
+                expected = dict.fromkeys(filter(get_partition(service).has_device, DEVICE_IDS), 21)
+                await poll_until(
+                    lambda item=service: fetch_service_totals(room, item),
+                    lambda totals, expected=expected: totals == expected,
+                )
 
 
 async def test_commands_merge_the_partitions_that_one_serve_command_runs(tmp_path):
@@ -255,8 +296,8 @@ async def test_a_lost_disk_answers_for_the_hours_that_it_has_copied_newest_first
             await stack.enter_async_context(
                 run_in_background(run_feed_service(room.build_runtime(Role.FEED, network=SlowNetwork())))
             )
-            await wait_until(lambda: len(requested_hours) == 3)
-        assert requested_hours == hours[:3]
+            await wait_until(lambda: len(requested_hours) == 2)
+        assert requested_hours == hours[1:3]  # the snapshot has the last hour of the absent edge
         totals = await poll_until(lambda: fetch_service_totals(room, service, [60 * hours[1], 2**30]))
         assert totals == dict.fromkeys(DEVICE_IDS, 2) and await fetch_service_totals(room, service) is None
         assert await fetch_totals(room) == dict.fromkeys(DEVICE_IDS, len(hours))

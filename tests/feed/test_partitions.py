@@ -271,6 +271,18 @@ async def test_late_and_repeated_reports_add_exactly_to_a_snapshot(partition):
         assert sorted(filter(None, totals)) == [3] * 3 + [4] * 9
 
 
+async def test_an_edge_that_returns_after_days_adds_exactly_to_the_minute_of_its_last_stored_report():
+    with open_service() as source, open_service() as target:
+        for sequence in 100, 200, 300:
+            source.edge.add_second(source.time_s, [sequence])
+        source.store_reports(source.edge.reports[:2])
+        source.advance_time(40 * 3600)
+        await copy_snapshot(source, target, ALL_CAMERAS)
+        target.copy_counts(source)
+        target.store_reports(source.edge.reports)
+        assert target.query_gate().values == [3]
+
+
 async def test_a_snapshot_that_fails_at_any_page_leaves_no_count_to_be_doubled():
     with open_service() as source:
         fill_all_tables(source)

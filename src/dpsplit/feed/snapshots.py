@@ -1,11 +1,13 @@
 """Starts an empty database from one snapshot of a peer's, so that it need not read a day of reports from the edges.
 
-A snapshot has the numbers of the stored reports, and the rows of the hours that the edges may still have reports of.
-Later reports add to these exactly. Until its last page is stored, `partial_snapshot` marks the rows as unusable.
+A snapshot has the numbers of the stored reports, and the rows of the hours that the edges may still have reports of:
+the last ones, and the last of each absent edge. Later reports add to these exactly. Until a snapshot's last page is
+stored, `partial_snapshot` marks its rows as unusable.
 """
 
 import asyncio
 import functools
+import json
 import logging
 import secrets
 import sqlite3
@@ -33,6 +35,12 @@ _TARGET_PAGE_BYTES = 2**22
 _PAGE_TIMEOUT_S = 30
 _COUNT_TABLES = ("pending_counts", "recent_counts", "archived_counts")
 _CLEARED_TABLES = (*_COUNT_TABLES, "claim_log", "evicted_claims", "gaps", "relayed_reports", "partial_snapshot")
+_SELECT_HOURS = """
+    SELECT hour FROM coverage WHERE hour >= ? UNION
+    SELECT max(hour) FROM coverage WHERE (edge, run_id) IN (SELECT edge, run_id FROM runs WHERE rowid IN
+    (SELECT max(rowid) FROM runs GROUP BY edge)) GROUP BY edge
+"""
+_IS_SELECTED_HOUR = "hour IN (SELECT value FROM json_each(?))"
 
 Table = Literal[
     "class_sets", "layouts", "late_hours", "gaps", "claim_log", "evicted_claims",
@@ -108,8 +116,9 @@ def _generate_pages(path: Path, partition: Partition, min_hour: int) -> Generato
             rows = [row for row in rows if row[1] in layout_ids]
             count_tables.join_intact_rows(row[2:] for row in rows)
             yield _build_page("recent_counts", rows)
-        query = "SELECT hour, layout_id, CAST(records AS BLOB) FROM archived_counts WHERE hour >= ?"
-        for rows in _read_batches(execute(query, [min_hour])):
+        hours = json.dumps([hour for (hour,) in execute(_SELECT_HOURS, [min_hour])])
+        query = f"SELECT hour, layout_id, CAST(records AS BLOB) FROM archived_counts WHERE {_IS_SELECTED_HOUR}"
+        for rows in _read_batches(execute(query, [hours])):
             rows = [row for row in rows if row[1] in layout_ids]
             count_records.check_compressed_contents(row[2] for row in rows)
             yield _build_page("archived_counts", rows)
@@ -118,8 +127,8 @@ def _generate_pages(path: Path, partition: Partition, min_hour: int) -> Generato
             query = "SELECT position, time_s, edge, run_id, number, 1, content FROM relayed_reports"
             for rows in _read_batches(execute(query)):
                 yield _build_page("relayed_reports", rows)
-        query = "SELECT NULL, hour, edge, run_id, stored_count, 0 FROM coverage WHERE hour >= ? AND stored_count > 0"
-        last_page = _build_page("coverage", execute(query, [min_hour]))
+        query = f"SELECT NULL, hour, edge, run_id, stored_count, 0 FROM coverage WHERE {_IS_SELECTED_HOUR}"
+        last_page = _build_page("coverage", execute(f"{query} AND stored_count > 0", [hours]))
         last_page.tables["runs"] = list(map(list, execute("SELECT * FROM runs ORDER BY rowid")))
     yield SnapshotPage(last_page.tables, 0)
 
