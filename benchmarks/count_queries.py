@@ -3,8 +3,9 @@
 The first run creates a deployment in DIR, and later runs reuse it. Its cameras are enrolled and labelled, and each has
 two lines and a zone. Rates and districts follow power laws and a daily cycle, buses stop at night, and some time is
 missing or flagged. The product's writer stores a month of hourly sums for the fleet, and a year for one shard, which
-is all that a query of one of its cameras reads. The last hour is stored as minutes, and the queries end within it.
-Every answer is compared with totals that the generator has kept.
+is all that a query of one of its cameras reads. The queries end with the 59 minutes of an open hour, which is their
+worst case. The data ends two days ahead, so that this hour stays open, and DIR can be reused until then. Every answer
+is compared with totals that the generator has kept.
 """
 
 import argparse
@@ -23,12 +24,12 @@ from typing import Any, NamedTuple
 
 from dpsplit.administration.operator_client import Enrollment, open_operator_client
 from dpsplit.configuration.deployment import load_configuration
-from dpsplit.feed import count_records, database
+from dpsplit.feed import count_records, count_tables, database
 from dpsplit.feed.count_queries import MinuteReader
 from dpsplit.feed.count_writer import CountWriter
 from dpsplit.feed.hourly import engine, files
 from dpsplit.feed.hourly.plans import plan_minutes
-from dpsplit.feed.hourly.writer import FileBuilder
+from dpsplit.feed.hourly.writer import FileBuilder, write_files
 from dpsplit.launcher.processes import Launcher
 from dpsplit.launcher.roles import ServerProgram
 from dpsplit.monitoring.api.server import run_api
@@ -56,7 +57,7 @@ DISTRICT_COUNT = 24
 MONTH_DAY_COUNT = 30
 YEAR_DAY_COUNT = 365
 YEAR_SHARD = 0
-OPEN_MINUTE_COUNT = 30  # of the last hour, which the queries include
+OPEN_MINUTE_COUNT = 59
 SHAPE_NAMES = count_messages.get_shape_names(LAYOUT)
 TRUTH_FILE_NAME = "expected.npz"
 
@@ -97,8 +98,8 @@ def format_labels(fleet: Fleet) -> str:
     return "\n".join(lines)
 
 
-def store_last_hour(path: Path, fleet: Fleet, hour: int) -> tuple[list[SeriesKey], np.ndarray]:
-    """Store every camera's minutes. Return a camera's series, and each one's crossings in the queried minutes."""
+def store_open_hour(path: Path, fleet: Fleet, hour: int) -> tuple[list[SeriesKey], np.ndarray]:
+    """Store every camera's minutes. Return a camera's series, and each one's crossings."""
     generator = np.random.default_rng(2)
     classes = range(len(CLASS_NAMES))
     line_series = [
@@ -122,19 +123,27 @@ def store_last_hour(path: Path, fleet: Fleet, hour: int) -> tuple[list[SeriesKey
         writer = CountWriter(connection)
         writer.add_class_set(class_set_id, tuple(CLASS_NAMES))
         writer.set_current_layouts(dict.fromkeys(fleet.device_ids.tolist(), SHAPE_NAMES))
-        for index, (device_id, rate_per_s) in enumerate(zip(fleet.device_ids.tolist(), fleet.rates_per_s, strict=True)):
-            totals = generator.poisson(60 * rate_per_s / len(line_series), (len(series), 60))
-            totals[0] = 300
-            crossing_counts[index] = totals[np.isin(series, line_series), :OPEN_MINUTE_COUNT].sum()
-            series_indexes, minutes = totals.nonzero()
-            records = np.zeros(len(minutes), count_records.RECORD_DTYPE)
+        layout_ids = np.array(
+            [count_records.compute_layout_id(name, SHAPE_NAMES) for name in fleet.device_ids.tolist()]
+        )
+        for minute in range(OPEN_MINUTE_COUNT):
+            totals = generator.poisson(
+                60 * fleet.rates_per_s[:, None] / len(line_series), (len(layout_ids), len(series))
+            )
+            totals[:, 0] = 300
+            crossing_counts += totals[:, np.isin(series, line_series)].sum(1)
+            camera_indexes, series_indexes = totals.nonzero()
+            records = np.zeros(len(camera_indexes), count_records.RECORD_DTYPE)
+            records["layout_id"] = layout_ids[camera_indexes]
             records["class_set_id"] = class_set_id
-            records["minute"] = 60 * hour + minutes
+            records["minute"] = 60 * hour + minute
             records["series"] = series[series_indexes]
-            records["total"] = totals[series_indexes, minutes]
+            records["total"] = totals[camera_indexes, series_indexes]
             records["peak"] = np.where(series_indexes, np.isin(records["series"], zone_series), 2**60 - 1)
-            row = hour, count_records.compute_layout_id(device_id, SHAPE_NAMES), count_records.compress_records(records)
-            connection.execute("INSERT INTO archived_counts VALUES (?, ?, ?)", row)
+            writer.add_records(records)
+            writer.write_changes(0)
+            for shard in range(count_records.SHARD_COUNT):
+                count_tables.sum_pending_counts(connection, shard, on_damage=lambda: None)
         writer.add_coverage(hour, "history", 1, stored_count=1)
         boundaries = np.array([60 * hour, 60 * hour + 60])
         reader = MinuteReader(connection, [plan_minutes(*boundaries.tolist())])
@@ -196,9 +205,15 @@ async def create_deployment(directory: Path, camera_count: int) -> dict[str, flo
         await room.run_command("labels", "import", directory / "labels.csv")
         metrics = {"labels_import_s": round(time.monotonic() - start_s, 2)}
     data_directory = room.configuration.get_data_directory(Role.FEED, "feed")
-    end_day = int(time.time() - 7200) // 86400
-    keys, open_counts = store_last_hour(data_directory / database.FILE_NAME, fleet, 24 * end_day)
+    end_day = int(time.time()) // 86400 + 3
+    keys, open_counts = store_open_hour(data_directory / database.FILE_NAME, fleet, 24 * end_day)
     (path := data_directory / files.DIRECTORY_NAME).mkdir(exist_ok=True)
+    open_keys = [files.FileKey(end_day, shard) for shard in range(files.SHARD_COUNT)]
+    start_s = time.process_time()
+    write_files(data_directory, ALL_CAMERAS, open_keys, open_keys[0].hours)
+    metrics["derive_hour_cpu_s"] = round(time.process_time() - start_s, 1)
+    for file_path in path.iterdir():
+        file_path.unlink()
     camera_index = max(np.flatnonzero(fleet.shards == YEAR_SHARD), key=fleet.rates_per_s.__getitem__)
     month = np.zeros((2, DISTRICT_COUNT, MONTH_DAY_COUNT, 24), np.int64)
     year = np.zeros((2, YEAR_DAY_COUNT), np.int64)
@@ -284,12 +299,10 @@ async def measure_queries(directory: Path, run_count: int, is_selected: Callable
         await launcher.start_servers(configuration, lambda role, _: role in DEFAULT_ROLES)
         service = psutil.Process(launcher.processes[Role.FEED, "feed"].process_id)
         hourly_path = configuration.get_data_directory(Role.FEED, "feed") / files.DIRECTORY_NAME
-        file_count = YEAR_DAY_COUNT - MONTH_DAY_COUNT + files.SHARD_COUNT * (MONTH_DAY_COUNT + 1)
-        await wait_until(lambda: len(list(hourly_path.glob("*.parquet"))) == file_count, 1800)
         await run_command_async(deployment, "devices", "--alerts", "--json")
         while service.cpu_percent(1) > 50:  # it reads every account and layout at its start
             pass
-        paths = sorted(hourly_path.glob("*.parquet"))[-2 * files.SHARD_COUNT : -files.SHARD_COUNT]
+        paths = sorted(hourly_path.glob("*.parquet"))[-files.SHARD_COUNT :]
         metrics["mb_per_day"] = round(sum(path.stat().st_size for path in paths) / 1e6, 1)
         token = await run_command_async(deployment, "tokens", "create", secrets.token_hex(4), "--json")
         headers = {"Authorization": f"Bearer {token['token']}"}

@@ -5,7 +5,7 @@ import functools
 import itertools
 import json
 import sqlite3
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.names import normalize_name
+from dpsplit.feed import count_records
 from dpsplit.feed.count_copies import read_class_sets
 from dpsplit.feed.count_records import Records, compute_layout_id, join_records
 from dpsplit.feed.count_tables import RecordReader
@@ -129,13 +130,23 @@ def list_cameras(
     return sorted(json.loads(text))
 
 
+def sort_by_storage(connection: sqlite3.Connection, device_ids: Collection[str]) -> list[str]:
+    """Return `device_ids` in the order of their rows of minutes, so that neighbours share the database's pages."""
+    selection = f"SELECT device_id FROM layouts ORDER BY is_current, layout_id % {count_records.SHARD_COUNT}, layout_id"
+    (text,) = connection.execute(f"SELECT json_group_array(device_id) FROM ({selection})").fetchone()
+    positions = {device_id: position for position, device_id in enumerate(json.loads(text))}
+    return sorted(device_ids, key=lambda device_id: positions.get(device_id, 0))
+
+
 class MinuteReader:
     """Reads the minutes that `plans` leave to the database."""
 
-    def __init__(self, connection: sqlite3.Connection, plans: Sequence[QueryPlan]) -> None:
+    def __init__(
+        self, connection: sqlite3.Connection, plans: Sequence[QueryPlan], *, is_only_thread: bool = False
+    ) -> None:
         self._connection = connection
         self._ranges = [
-            (plan.shards, start, end, RecordReader(connection, start, end))
+            (plan.shards, start, end, RecordReader(connection, start, end, is_only_thread=is_only_thread))
             for plan in plans
             for start, end in plan.minute_ranges
         ]

@@ -46,6 +46,8 @@ def share_pending_records(connection: sqlite3.Connection) -> Iterator[None]:
 
 def _is_intact(content: bytes, checksum: int | None) -> bool:
     """zlib releases the interpreter lock for a larger chunk, and a busy service returns it only after a delay."""
+    if len(content) <= _CHECKSUM_CHUNK_BYTES:
+        return checksum is None or checksum == zlib.crc32(content)
     value = 0
     for start in range(0, len(content), _CHECKSUM_CHUNK_BYTES):
         value = zlib.crc32(content[start : start + _CHECKSUM_CHUNK_BYTES], value)
@@ -79,8 +81,12 @@ def select_pending_rows(rows: Iterable[tuple[Any, ...]], layout_ids: np.ndarray)
 class RecordReader:
     """Reads the hours that overlap a range of minutes."""
 
-    def __init__(self, connection: sqlite3.Connection, start_minute: int, end_minute: int) -> None:
+    def __init__(
+        self, connection: sqlite3.Connection, start_minute: int, end_minute: int, *, is_only_thread: bool = False
+    ) -> None:
+        """`is_only_thread` says that no other thread needs the interpreter lock, which allows a faster read."""
         self._execute = connection.execute
+        self._is_only_thread = is_only_thread
         self._start_hour, self._end_hour = start_hour, end_hour = start_minute // 60, (end_minute + 59) // 60
         self._keys = {
             "archived_counts": _list_keys(connection, "archived_counts", "hour", start_hour, end_hour),
@@ -121,11 +127,12 @@ class RecordReader:
         self, table: str, column: str, layout_ids: Sequence[int], result_column: str = "layout_id"
     ) -> list[tuple[int, bytes]]:
         """All rows arrive as one text, since a thread must acquire the interpreter lock again after each row."""
-        query = f"""
-            SELECT json_group_array({result_column}), group_concat(hex(records)) FROM {table}
-            WHERE {column} {_IN_ARRAY} AND layout_id {_IN_ARRAY}
-        """
-        identifiers, text = self._execute(query, [json.dumps(self._keys[table]), json.dumps(layout_ids)]).fetchone()
+        source = f"FROM {table} WHERE {column} {_IN_ARRAY} AND layout_id {_IN_ARRAY}"
+        parameters = [json.dumps(self._keys[table]), json.dumps(layout_ids)]
+        if self._is_only_thread:
+            return self._execute(f"SELECT {result_column}, CAST(records AS BLOB) {source}", parameters).fetchall()
+        query = f"SELECT json_group_array({result_column}), group_concat(hex(records)) {source}"
+        identifiers, text = self._execute(query, parameters).fetchone()
         return list(zip(json.loads(identifiers), map(binascii.a2b_hex, text.split(",")), strict=True)) if text else []
 
     def _read_pending_records(self, shard: int) -> Records:

@@ -3,6 +3,7 @@
 import bisect
 import collections
 import itertools
+import math
 import operator
 import sqlite3
 from collections.abc import Mapping
@@ -11,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.feed.count_queries import MinuteReader, check_boundaries, list_cameras
+from dpsplit.feed.count_queries import MinuteReader, check_boundaries, list_cameras, sort_by_storage
 from dpsplit.feed.hourly.files import HourlyDirectory, get_shard
 from dpsplit.feed.hourly.plans import QueryPlan, plan_query
 from dpsplit.feed.hourly.rows import SeriesSet
@@ -21,7 +22,7 @@ from dpsplit.protocol.sum_messages import MAX_SUM_VALUE_COUNT, SumsRequest
 
 # Processor time: of a camera in any query, of each hour of its minutes, and of each period of its files.
 _CAMERA_COST_S = 30e-6
-_MINUTE_HOUR_COST_S = 200e-6
+_MINUTE_HOUR_COST_S = 300e-6
 _PERIOD_COST_S = 0.4e-6
 _MIN_PART_COST_S = 0.4  # a process takes about as long to start
 _MAX_WORKER_COST_S = 15  # for one page, which is then well within its call's timeout
@@ -52,13 +53,20 @@ def plan_page(
         connection, request, first_plan, len(cameras)
     )
     page_size = 1 + int(worker_count * _MAX_WORKER_COST_S / (minute_cost_s + _PERIOD_COST_S * len(first_plan.periods)))
-    subjects = [(name, str(groups[name])) for _, name in cameras[:page_size]]
+    subjects = {name: str(groups[name]) for _, name in cameras[:page_size]}
     worthwhile_part_count = int(len(subjects) * minute_cost_s / _MIN_PART_COST_S)
-    part_count = min(worker_count, len(subjects), worthwhile_part_count) if worthwhile_part_count > 1 else 0
+    worker_parts = []
+    if worthwhile_part_count > 1:
+        device_ids = sort_by_storage(connection, subjects)
+        part_size = math.ceil(len(device_ids) / min(worker_count, worthwhile_part_count))
+        worker_parts = [
+            {name: subjects[name] for name in device_ids[start : start + part_size]}
+            for start in range(0, len(device_ids), part_size)
+        ]
     return GroupPage(
-        dict(subjects),
+        subjects,
         plan_query(connection, directory, request.boundaries, {shard for shard, _ in cameras[:page_size]}),
-        [dict(subjects[index::part_count]) for index in range(part_count)],
+        worker_parts,
         cameras[page_size][1] if page_size < len(cameras) else None,
     )
 
@@ -91,13 +99,18 @@ def sum_files(request: SumsRequest, plans: list[QueryPlan], subjects: Mapping[st
 
 
 def sum_minutes(
-    connection: sqlite3.Connection, request: SumsRequest, plans: list[QueryPlan], subjects: Mapping[str, str]
+    connection: sqlite3.Connection,
+    request: SumsRequest,
+    plans: list[QueryPlan],
+    subjects: Mapping[str, str],
+    *,
+    is_only_thread: bool = False,
 ) -> PartialSums:
     """Sum the time that `plans` leave to the database. The cameras' current series appear also without any."""
     accumulator = SumAccumulator(len(request.boundaries) - 1, MAX_SUM_VALUE_COUNT)
     camera_series = {}
     distinct_series: dict[SeriesSet, list[SeriesSet]] = {}  # cameras share these lists, which keeps a pickle small
-    batches = MinuteReader(connection, plans).sum_cameras(
+    batches = MinuteReader(connection, plans, is_only_thread=is_only_thread).sum_cameras(
         list(subjects), np.array(request.boundaries), series_filter=SeriesFilter(request.shape_name, request.kinds)
     )
     for sums, interval_indexes in batches:

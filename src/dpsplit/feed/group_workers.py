@@ -81,7 +81,7 @@ class GroupSummer:
 def _sum_minutes(path: Path, request: SumsRequest, plans: list[QueryPlan], subjects: Mapping[str, str]) -> PartialSums:
     try:
         with database.open_reader(path) as connection:
-            return group_queries.sum_minutes(connection, request, plans, subjects)
+            return group_queries.sum_minutes(connection, request, plans, subjects, is_only_thread=True)
     except InvalidInputError as error:
         if error.__cause__:  # a decoder has failed, so the request is valid
             raise UnavailableError(f"the feed's database is damaged: {error.__cause__}") from None

@@ -103,7 +103,7 @@ class FileBuilder:
             version = structs.replace(version, split_minute=get_split_minute(hour))
             parts = []
             for start, end in itertools.pairwise(version.list_boundaries(hour)):
-                reader = MinuteReader(connection, [plan_minutes(start, end)])
+                reader = MinuteReader(connection, [plan_minutes(start, end)], is_only_thread=True)
                 batches = reader.sum_cameras(device_ids, np.array([start, end]), has_current_layouts=False)
                 parts += [(sums, start) for sums, _ in batches]
         if any(exceeds_value_range(sums.measures) for sums, _ in parts):
