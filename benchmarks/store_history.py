@@ -73,7 +73,7 @@ async def read_versions(store, options):
             version = next(int(part) for part in key.split("/") if len(part) == 12)
             assert entry.value == build_values(version, options)[key], key
         key_count += len(entries)
-        after_key = next(reversed(entries))
+        after_key = next(reversed(entries), "")
     assert key_count == 3 * options.version_count
 
 
