@@ -1,5 +1,7 @@
 # Bug 206: a paused feed service misdated the fleet's counts
 
+Superseded: servers no longer vote on the time (`synchronised-clocks.md`).
+
 **Found by** one of the round's opening testers. After a pause of 40 s, the time was 43 s behind for 30 s, with every clock right.
 
 **Cause.** The pause counted as the 30 s that confirm a step, and the votes had waited in sockets.

@@ -1,5 +1,7 @@
 # Bug 212: an edge that started in a feed outage dated counts by its own clock
 
+Superseded: servers no longer vote on the time (`synchronised-clocks.md`).
+
 **Found by** one of the round's opening testers. 16 crossings were stored 10 minutes early.
 
 **Cause.** The offset to the feed's time was only in memory.

@@ -1,5 +1,7 @@
 # Bug 721: after a joint restart, the service's wrong clock outvoted three right ones
 
+Superseded: servers no longer vote on the time (`synchronised-clocks.md`).
+
 **Found by** a tester. 30 observed seconds were dated 10 minutes ahead.
 
 **Cause.** The service started from its own clock, and took the first median as a step that needs 30 s.

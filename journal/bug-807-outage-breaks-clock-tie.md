@@ -1,5 +1,7 @@
 # Bug 807: a short outage moved every service to the one wrong clock
 
+Superseded: servers no longer vote on the time (`synchronised-clocks.md`).
+
 **Found by** a tester of the fix of bug 910. Two hosts each ran an edge and a service, and one clock was 300 s fast. After the other host's edge had stopped for 48 s, 53 of 93 crossings were dated in the future.
 
 **Cause.** A vote expired after 10 s, so the outage turned a tie into a majority for the wrong clock. The tie then kept that time.

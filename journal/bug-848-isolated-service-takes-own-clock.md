@@ -1,5 +1,7 @@
 # Bug 848: a cut-off feed service returned to its wrong clock
 
+Superseded: servers no longer vote on the time (`synchronised-clocks.md`).
+
 **Found by** a tester. After a link outage of 50 s, 30 s and 14 crossings were stored one hour early, without a flag.
 
 **Cause.** The edges' votes expire after 10 s. The service's own clock, which they had outvoted, was then the median, and the returning edges followed it.

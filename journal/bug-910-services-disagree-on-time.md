@@ -1,5 +1,7 @@
 # Bug 910: two feed services kept different times for good
 
+Superseded: servers no longer vote on the time (`synchronised-clocks.md`).
+
 **Found by** a tester. With one edge and two services, one service's clock was 300 s fast. Either 10 of 10 crossings were dated in the future, or a working camera was `silent`, and `status` succeeded.
 
 **Cause.** Each service took the median of its own clock and the edges', and kept its own time in a tie. So the services had different voters, and different tie-breakers.

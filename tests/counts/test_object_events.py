@@ -22,6 +22,7 @@ from dpsplit.protocol.partitions import ALL_CAMERAS
 from tests.feed.test_state import START_MINUTE, Service
 from tests.support.control_room import ControlRoom, poll_until
 from tests.support.feed import FPS, LAYOUT, WALK, ScriptedWorker
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 TWO_LINES = CameraLayout((Line("=exit", ((0.6, 1), (0.6, 0))), *LAYOUT.lines), LAYOUT.zones)
 # The head extends a track by some frames before its first cell.
@@ -123,6 +124,18 @@ def test_a_takeover_during_a_walk_counts_one_track_and_one_visit_and_flags_them(
     series = query_series(service)
     assert list_values(series) == build_expected_values(1)
     assert [item.flags for item in series.values()] == [["takeover"]] * 4
+
+
+@pytest.mark.xfail(reason="bug 1170: a new session does not know the lines that objects crossed", raises=OpenBugError)
+def test_a_movement_outlasts_a_takeover_between_its_lines(service):
+    layout = CameraLayout((Line("gate", ((0.35, 1), (0.35, 0))), Line("=exit", ((0.65, 1), (0.65, 0)))))
+    reports = [
+        count_frames(service, WALK[:16], layout=layout),
+        count_frames(service, WALK[16:], layout=layout, epoch=2, sequence=1016),
+    ]
+    assert [len(report.crossings) for report in reports] == [1, 1]
+    with expect_open_bug():
+        assert query_series(service)["movement", "gate", "=exit"].values == [1]
 
 
 def test_time_that_was_stored_without_events_is_missing(service):

@@ -1,0 +1,71 @@
+# Tracks, movements and dwell times
+
+## Problem
+
+Planners ask for turning movements, the time spent in a zone, and how many cyclists a bus has seen. Each needs the identity of an object, and the head's tracks break: PETS has 9 arrivals of people in its scored part, and 15.8 confirmed tracks. Every takeover breaks all tracks, which makes 40 with one every 10 s.
+
+## Storage: no new table
+
+| Question | Choice | Rejected, and why |
+| --- | --- | --- |
+| Dwell time | Occupancy, which was stored already, over a count of visits (Little's law) | The duration of each completed visit gives a maximum and a histogram, but each break or takeover cuts it, and a visit that outlasts a session is never complete. Not built. |
+| Stored once | Events are rows of a report's `crossings`, and pass the same claims. The writer removes them before MQTT. | Plain records are smaller, and double when two sessions count the same releases. |
+| Series | The unused half of the 16-bit series has 256 pairs of lines for 32 classes. The pairs of equal lines hold tracks and visits. | A wider series changes every stored blob. Directions in a movement would leave 8 classes. |
+| Which pairs | Every ordered pair | Only consecutive lines: drawing a third line between two would end their movement. |
+| Time before the upgrade | `ShapeNames.has_events` makes it another layout, so its events are missing | Without it, old observed time reads as zero tracks. |
+| Output | `--kind`, with its own columns | More rows by default would be added into the sums of existing scripts, and 16 lines have 240 pairs. |
+
+One mistake landed for 20 minutes: the migration of format 1 built its names with the present function, and so claimed events for old time. Moving that file showed it. Its test now asks for tracks.
+
+## Joining tracks
+
+`tracking/objects.py` has a table of objects beside the head's slots, since a freed slot is the next one to be used. To tune it, I matched each reported object to a labelled person by position, and counted duplicates, false objects and missed people, relative to the people that some track covered for 0.5 s. Totals alone would have let misses hide duplicates. Means of six cameras and 8 runs, changing one constant at a time:
+
+| Change | Duplicates | False | Missed | PETS tracks, of 9 |
+| --- | --- | --- | --- | --- |
+| First guess: gaps of 3 s, velocity within 1.5 sizes/s | 0.16 | 0.26 | 0.39 | 12.0 |
+| No joining | 0.25 | 0.27 | 0.33 | 14.5 |
+| Gaps of 1 s | 0.19 | 0.27 | 0.37 | 12.3 |
+| Gaps of 5 s | 0.14 | 0.25 | 0.42 | 11.3 |
+| No minimum travel | 0.20 | 0.29 | 0.35 | 13.0 |
+| No minimum duration | 0.16 | 0.26 | 0.39 | 12.0 |
+| Joining only in a track's first frame | 0.20 | 0.26 | 0.37 | 12.5 |
+| Velocity within 3 sizes/s | 0.14 | 0.25 | 0.42 | 9.8 |
+
+The false objects are mostly of `entrance`, which I then left out. The velocity limit became 2.5: people on PETS turn while hidden.
+
+**Wrong guess: that broken tracks are the main bias.** They are on the one clear camera. On the others, joining trades a duplicate for a miss, and the count is too low already. The first full run showed it on all crowded cameras, the four unfitted ones included, so those are not blind to the rule that followed:
+
+| In a flagged scene | Duplicates | Missed | Error of movements | `stroller`, of 80 tracked people |
+| --- | --- | --- | --- | --- |
+| Join as in a clear one | 0.18 | 0.36 | 26.3% | 32 |
+| Gaps of 1 s | 0.20 | 0.34 | 24.9% | 39 |
+| Half the distance, velocity within 1 | 0.20 | 0.32 | 24.3% | 39 |
+| **No joining** | 0.22 | 0.31 | 24.4% | 48 |
+
+On PETS the result is 10.5 tracks instead of 15.8. Joining took its error of movements from 18% to 14% in the tuning runs.
+
+## Takeovers
+
+Objects that appear in a new session's first moments are taken as reported. Cells are tracks with a takeover every 10 s, relative to none.
+
+| Window | `pets` | `shopfront` | `square` | `freeway` |
+| --- | --- | --- | --- | --- |
+| None | 3.74 | 1.63 | 1.47 | 1.08 |
+| 0.2 s | 1.70 | 1.04 | 0.97 | 0.89 |
+| **0.7 s** | 1.34 | 0.92 | 0.89 | 0.83 |
+| 1.5 s | 1.02 | 0.77 | 0.72 | 0.76 |
+
+No window suits both slow people, whose tracks are confirmed late, and fast cars. Exempting boxes that enter at the picture's border should help the cars, and was not built. Half of the movements of PETS are lost at that rate of takeovers (bug 1170). Only a transfer of state between edges would keep them.
+
+## Cost
+
+@@COST
+
+## What stands in the way
+
+`stroller` has 151 labelled people. Some track covers 80 of them, and there are only 56 tracks, so one track often passes from person to person. That also makes the false movements of the cameras at eye level. A release has no appearance by which to tell two people apart, by design.
+
+## A wrong label
+
+A near person's labelled feet are below the picture, where the benchmark's lines had ended. `stroller` has 130 crossings and not 105. Its counter's error is 28% and not 17%, and that of the feed's tracks 13% and not 34%. Cached observations hold the old crossings, so delete them.
