@@ -32,12 +32,16 @@ def build_answer(time_s, count, name="feed-0", *, is_final=False):
     )
 
 
-def find_violations(directory, *, found=CROSSINGS, stored=CROSSINGS, queries=QUERIES, answers=None, faults=()):
+def find_violations(
+    directory, *, found=CROSSINGS, stored=CROSSINGS, queries=QUERIES, answers=None, faults=(), event_count=0
+):
     summary, record = Summary(), SimpleNamespace(start_monotonic_s=0, duration_s=60, faults=faults)
     series = [[CountSeries("camera", "line", "gate", "cyclist", "forward", *query, None)] for query in queries]
     answers = answers or [Answer(index, "feed-0", items) for index, items in enumerate(series)]
     feed.check_counts("camera", DeviceObservations([], answers), np.arange(0, 30, 0.1), 10, record, summary, {"edge-0"})
-    EventWriter(directory / "edge-events").append_event(0, CrossingsFound([crossing.device_id for crossing in found]))
+    EventWriter(directory / "edge-events").append_event(
+        0, CrossingsFound([crossing.device_id for crossing in found], ["camera"] * event_count)
+    )
     feed.summarize_server_runs("edge-0", [EventLog(directory / "edge-events")], record, summary)
     writer = EventWriter(directory / "events")
     builder = ReportBuilder({1: ShapeNames(("gate",), ())})
@@ -85,6 +89,14 @@ def test_crossings_of_a_skewed_edge_must_be_stored_and_flagged(tmp_path, offset_
     violations = find_violations(tmp_path, answers=[answer], faults=[fault])
     assert len(violations) == len(expected)
     assert all(text in violation for text, violation in zip(expected, violations, strict=True))
+
+
+@pytest.mark.parametrize("stored_count", [2, 3, 4])
+def test_each_event_of_an_object_must_be_stored_once(tmp_path, stored_count):
+    answer = build_answer(60, 2, is_final=True)
+    answer.series.append(CountSeries("camera", "track", "", "cyclist", None, [20], [stored_count], None))
+    violations = find_violations(tmp_path, answers=[answer], event_count=3)
+    assert ["expected 3 to 3" in violation for violation in violations] == [True] * (stored_count != 3)
 
 
 WIPE, ROLLBACK = (FaultRecord(action, "feed", ["feed-0"], 12, 14) for action in ("wipe_disk", "rollback_disk"))

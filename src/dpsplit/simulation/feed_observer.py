@@ -17,6 +17,7 @@ from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.protocol.camera_layout import CameraLayout, Line, Zone
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.control_room_messages import QUERY_COUNTS, CountSeries, CountsRequest
+from dpsplit.protocol.count_sums import ALL_SERIES
 from dpsplit.protocol.feed_messages import READ_FRAMES, ReadFramesRequest, TrackedFrame
 from dpsplit.scenes.sprites import CLASS_NAMES
 from dpsplit.simulation.fleet import DevicePlan
@@ -123,7 +124,7 @@ class FeedObserver:
         client = ReplicaClient(self._operator.client, [service])
 
         async def query_device(device_id: str) -> None:
-            request = CountsRequest(self._boundaries, device_id)
+            request = CountsRequest(self._boundaries, device_id, kinds=ALL_SERIES.kinds)
             observations = self._observations[device_id]
             try:
                 async with asyncio.timeout(_CATCH_UP_TIMEOUT_S):

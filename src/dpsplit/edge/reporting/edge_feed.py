@@ -58,6 +58,7 @@ _logger = logging.getLogger(__name__)
 
 class CrossingsFound(Event, frozen=True):
     device_ids: list[str]  # one for each crossing, before it is reported
+    event_device_ids: list[str]  # likewise for each track, movement and visit
 
 
 class _SavedContext(msgspec.Struct):
@@ -194,8 +195,9 @@ class EdgeFeed:
     def _add_output(self, output: FeedOutput) -> None:
         self._unsent_layout_ids.update(output.new_device_ids)
         self._layouts.request_layouts(output.new_device_ids)
-        if output.crossings:
-            self._runtime.emit_event(CrossingsFound([crossing.device_id for crossing in output.crossings]))
+        if output.crossings or output.events:
+            crossing_device_ids = [crossing.device_id for crossing in output.crossings]
+            self._runtime.emit_event(CrossingsFound(crossing_device_ids, [event.device_id for event in output.events]))
         skew_flags = ["clock_skew"] if self._clock.is_skewed() else []
 
         def list_clock_flags(time_s: float) -> list[str]:

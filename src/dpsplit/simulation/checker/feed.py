@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from dpsplit.common.clock_skew import MAX_CLOCK_SKEW_S
 from dpsplit.edge.reporting.edge_feed import CrossingsFound
 from dpsplit.feed.events import CrossingsStored
+from dpsplit.protocol.control_room_messages import DEFAULT_SERIES_KINDS
 from dpsplit.protocol.count_messages import CROSSING_DTYPE, STREAM_DTYPE, CountReport, decode_camera, split_line_series
 from dpsplit.protocol.datagrams import Status
 from dpsplit.simulation.checker.device_history import DeviceHistory, get_end_s, join_records
@@ -120,6 +121,9 @@ def check_counts(
                 if series.kind == "line" and "clock_skew" in flags.split()
             )
             summary.add_fact("feed/final_skewed", f"{answer.service_name}/{device_id}", flagged_count)
+            event_series = [series for series in answer.series if series.kind not in DEFAULT_SERIES_KINDS]
+            event_count = sum(value or 0 for series in event_series for value in series.values)
+            summary.add_fact("feed/final_events", f"{answer.service_name}/{device_id}", event_count)
         returned |= {
             entry: (value, answer) for entry, value in current.items() if value >= returned.get(entry, (0,))[0]
         }
@@ -154,8 +158,11 @@ def summarize_server_runs(name: str, runs: list[EventLog], record: RunRecord, su
     """A service that has lost its disk stores its crossings again, so each of its runs is then checked alone."""
     for time_s, report in (item for events in runs for item in events.iterate_events(CrossingsFound)):
         _add_crossings(summary, "feed/found", counts := collections.Counter(report.device_ids))
+        event_counts = collections.Counter(report.event_device_ids)
+        _add_crossings(summary, "feed/found_events", event_counts)
         if not _may_lose_crossing(name, time_s - record.start_monotonic_s, record):
             _add_crossings(summary, "feed/due", counts)
+            _add_crossings(summary, "feed/due_events", event_counts)
             if _has_skewed_clock(name, time_s - record.start_monotonic_s, record):
                 _add_crossings(summary, "feed/skewed", counts)
     has_lost_disk = any(fault.action in DISK_ACTIONS and name in fault.names for fault in record.faults)
@@ -260,6 +267,13 @@ def check_fleet_feed(summary: Summary) -> None:
         unflagged_count = totals.get(f"feed/skewed/{device_id}", 0) - summary.facts["feed/final_skewed"][key]
         detail = f"{service_name} has no flag on {unflagged_count:g} crossings of {device_id} that a skewed clock dated"
         summary.check_item("F2", unflagged_count <= 0, detail)
+        min_count, max_count = (totals.get(f"feed/{name}_events/{device_id}", 0) for name in ("due", "found"))
+        event_count = summary.facts["feed/final_events"][key]
+        detail = (
+            f"{service_name} has {event_count:g} tracks, movements and visits of {device_id}, "
+            f"expected {min_count:g} to {max_count:g}"
+        )
+        summary.check_item("F2", min_count <= event_count <= max_count, detail)
 
 
 def _add_crossings(summary: Summary, name: str, counts: Mapping[str, float]) -> None:
