@@ -60,7 +60,14 @@ No window suits both slow people, whose tracks are confirmed late, and fast cars
 
 ## Cost
 
-@@COST
+`benchmarks/edge_stages.py`, with 1,000 cameras, five times each before and after, alternately. The machine's load changed all stages by a factor of two, so the ratio to the head, which did not change, is the measure.
+
+| | `counts`, microseconds per frame | Relative to the head |
+| --- | --- | --- |
+| Before | 0.62, 0.57, 1.31, 1.07, 0.99 | 0.123 to 0.139 |
+| After | 0.69, 1.30, 1.02, 1.15, 1.16 | 0.143 to 0.155 |
+
+That is about 0.12 microseconds, or 1% of a frame. The pass reads one more cache line per session and one or two per object, which are prefetched with the paths. A session takes 6 KB more. An event costs about 6 microseconds in Python, from the worker's encoding to the compressed report, and an object that crosses two lines and a zone has three. Cameras without a layout now report their observed time, as those with lines always did.
 
 ## What stands in the way
 
@@ -68,4 +75,4 @@ No window suits both slow people, whose tracks are confirmed late, and fast cars
 
 ## A wrong label
 
-A near person's labelled feet are below the picture, where the benchmark's lines had ended. `stroller` has 130 crossings and not 105. Its counter's error is 28% and not 17%, and that of the feed's tracks 13% and not 34%. Cached observations hold the old crossings, so delete them.
+A near person's labelled feet are below the picture, where the benchmark's lines had ended. `stroller` has 130 crossings and not 105. Its counter's error is 28% and not 17%, and that of the feed's tracks 13% and not 34%, in one run. PETS gains one crossing; a new run of its feed's tracks had 13%, where the previous one had 6%. Cached observations hold the old crossings, so delete them.
