@@ -69,6 +69,15 @@ No window suits both slow people, whose tracks are confirmed late, and fast cars
 
 That is about 0.12 microseconds, or 1% of a frame. The pass reads one more cache line per session and one or two per object, which are prefetched with the paths. A session takes 6 KB more. An event costs about 6 microseconds in Python, from the worker's encoding to the compressed report, and an object that crosses two lines and a zone has three. Cameras without a layout now report their observed time, as those with lines always did.
 
+A script passed one district's reports through the builder and a service's state: 1,667 cameras with a zone, and per camera and second 0.6 crossings and 0.9 events. Three runs each, without synchronised writes or queries:
+
+| | Builder, cores per edge | Storing, cores for 24 edges | Bytes per report |
+| --- | --- | --- | --- |
+| Without events | 0.016 to 0.020 | 0.10 to 0.11 | 18,200 |
+| With events | 0.026 to 0.032 | 0.12 to 0.14 | 26,800 |
+
+`benchmarks/feed_cost.py` generates no events, so its figures lack this part.
+
 ## What stands in the way
 
 `stroller` has 151 labelled people. Some track covers 80 of them, and there are only 56 tracks, so one track often passes from person to person. That also makes the false movements of the cameras at eye level. A release has no appearance by which to tell two people apart, by design.
