@@ -1,0 +1,72 @@
+# The edges' hard cases, with real processes
+
+[The second time table](time-table-2.md) left five slow recoveries unexplained, and most failure cases had run only [in a model](sessions-and-moves.md).
+
+## The five recoveries
+
+| In the full fleet | Cause | Change | Evidence |
+| --- | --- | --- | --- |
+| 16 s after a partition | We had guessed the backoff, which ends at 3 s. In fact each search was followed by a call to three silent accountants, and timeouts had raised each call's limit to 7 s. | That call runs beside the search. | A test on the virtual clock fails without the change. |
+| A version reached half of the cameras after 37 s | Downloads were spread over 60 s on purpose. | 20 s, in which a district of 5,000 takes about half of its control process | Arithmetic only |
+| 0.15 sessions per camera and minute | A move opened two: one at the target, which replaced the standby, and then a new standby. And a shared host's capacity varies by more than the margin between shedding and inviting. | The replaced standby stays open, and returns after the move. No camera returns within 2 minutes of an excess. | One session per move in the tests. The second cause is inferred: the run's report has no reasons for moves. |
+| A slow edge was left after 7.2 s | One late probe ended a requested move, and the next trial waited 5 s per hedge. With 400 real devices, 7% were still there after 17 s. | Such a trial outlasts one loss. | The table below |
+| A new standby after 8.1 s | A heartbeat every 5 s, 1.2 s to give up, and then a random delay of up to 1.5 s | The heartbeats' phases already spread these searches, so the delay is gone. | The table below |
+
+Counting a long stall twice would name a slow worker after 0.8 s instead of 1.6. We built and removed it: it was not the tail's cause, and it would move cameras off hosts that are only noisy.
+
+## Lowering a real edge's capacity
+
+One machine cannot generate three times a worker's capacity and leave room for the other edges. So the fault `limit_workers` stops the workers for most of every 10 ms. That is harder than the case that it stands for, since the worker must also discover its new capacity.
+
+| Attempt | What happened |
+| --- | --- |
+| Stop the whole edge | The control process starved too, and planned no move for 4 s. |
+| A thread of the simulator sends the signals | It waited for the interpreter's lock, and pauses reached 250 ms. A small program now sends them. |
+| The estimate alone | It counts at most twice the CPU time, and averages 65,000 frames. The worker reported ten times its real capacity, and shed 5% of its cameras at a time. |
+| Set the estimate from a queue that grows for 0.4 s | The estimate also sets the chunk size. Chunks shrank, their fixed cost grew, and the worker fell to 400 frames/s. |
+| The same for the capacity only | A worker that runs in slices often empties its queue, so the measurement came after a second, or never. |
+| The rate of a saturated worker that misses a tenth, over 0.3 s | Chosen. It limits the capacity and predicts waits for 5 s, and leaves the chunks alone. |
+
+Workers now report every 0.25 s instead of 0.5, in the same message as the feed's command, and the plan follows each report. In the model, a hot district's first seconds went from 33, 62, 98% to 36, 88, 100%, with 290 cameras instead of 1,450.
+
+TABLE
+
+## A cold start
+
+A start made two calls to an accountant, with a commit each. An overloaded accountant had to answer both in a row, so most cameras finished near the end. A live camera's opening call now carries its first reservation. `benchmarks/control_plane.py restart`, with 5,000 devices and an eighth of a core per accountant, ran once before and once after, on a busy machine:
+
+| Cameras with a grant after | 5 s | 10 s | 15 s | 20 s | 25 s |
+| --- | --- | --- | --- | --- | --- |
+| Two calls | 4% | 25% | 51% | 72% | 99.6% |
+| One call | 33% | 78% | 88% | 97% | 100% |
+
+The curve flattens at 10 s, which is when the first cameras renew their grants of 30 s. This benchmark spends at the cap, so that is the worst case. A call costs an accountant 0.18 ms to open and 0.04 ms for the grant's signature, and about as much again in Python.
+
+COLD
+
+**The two TLS handshakes stay.** They fetch the fleet statement and the signed version, and a camera keeps both on its disk. So only a first boot makes them, or one after a new version, which needs the download anyway. The simulator's devices always boot for the first time. A datagram call that confirms unchanged weights would help only them, and a deployment that has never trained.
+
+## The cost of a frame
+
+`benchmarks/edge_latency.py` now also holds as many standby sessions as cameras. All figures are from a shared Xeon, on which the same run took 11 to 19 microseconds in the worker, depending on its neighbours.
+
+| Microseconds per frame | Workers | Control process |
+| --- | --- | --- |
+| 2,400 cameras on one worker, quiet neighbours | 11.2 | 1.3 |
+| 1,700 on two of three workers, under `perf` | 19.6 | 2.5 |
+| 1,200 simulated cameras with two feed services, on three busy cores | 25 | 8 |
+| The floor: system calls, cipher and a warm head | 10.2 | |
+
+| Share of a worker, 1,700 cameras | Compiled code | Kernel | Python and NumPy | OpenSSL | libm and libc |
+| --- | --- | --- | --- | --- | --- |
+| | 53% | 21% | 13% | 8% | 5% |
+
+We found no change worth its price:
+
+| Idea | Measurement or estimate |
+| --- | --- |
+| Store a session's history contiguously, in two pages instead of nine | The head took 8.8 microseconds with and without it, twice side by side on one core. It is bound by arithmetic: warm, it takes 7. |
+| One compiled loop in place of the Python between six calls | At most the 13% above, of which the rare events are a third |
+| Fill a worker to a half instead of a third | About 1.5 microseconds for each worker saved. But a host that slows by half would then overload, and the cores are idle anyway. |
+| Longer batches | They would cut the same fixed cost, and spend the deadline. |
+| The control process | Its profile is flat. Counts take 46%, as Python objects for each camera and second; HTTP takes about 25%, and the simulator's canary scan 8%. Rows of arrays from the worker to the report would save up to 3 microseconds, and are the next step. |
