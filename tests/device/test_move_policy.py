@@ -152,6 +152,37 @@ def test_cameras_recover_from_a_partition_whenever_it_ends():
     run_virtual_fleet(run_scenario)
 
 
+def test_end_of_a_partition_opens_few_sessions_although_calls_are_slow():
+    async def run_scenario(fleet):
+        await fleet.start_districts([1] * 24, capacity=20)
+        end_s = fleet.now_s + 30
+        for camera in fleet.cameras:
+            camera.network.get_delay_s = lambda edge, time_s: math.inf if time_s < end_s else 0.4 * (time_s < end_s + 2)
+        await asyncio.sleep(42)
+        assert fleet.measure_on_time_fraction(end_s + 6) == 1 and all(camera.has_standby for camera in fleet.cameras)
+        assert fleet.opened_count <= 4 * len(fleet.cameras)
+
+    run_virtual_fleet(run_scenario)
+
+
+def test_host_that_loses_bursts_of_datagrams_sheds_load_until_that_ends(monkeypatch):
+    monkeypatch.setattr("dpsplit.edge.balancing._MIN_MEAN_STATEMENT_COUNT", 1)
+
+    async def run_scenario(fleet):
+        await fleet.start_districts([30, 4, 4], capacity=80)
+        host = fleet.edges[0]
+
+        def get_delay_s(edge, time_s):
+            return 0.1 if edge is host and time_s % 4 < 0.15 and host.camera_count > 24 else 0
+
+        for camera in fleet.cameras:
+            camera.network.get_delay_s = get_delay_s
+        await asyncio.sleep(40)
+        assert 18 <= host.camera_count <= 24 and fleet.measure_on_time_fraction(fleet.now_s - 10) == 1
+
+    run_virtual_fleet(run_scenario)
+
+
 def test_move_opens_one_session_and_keeps_the_standby():
     async def run_scenario(fleet):
         district, *_ = await fleet.start_districts([12, 1, 1, 1, 1], capacity=40)

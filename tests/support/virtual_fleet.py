@@ -43,6 +43,7 @@ _BATCH_WAIT_S = 0.004
 _MAX_BACKLOG_S = 0.025
 _MAX_HOST_BACKLOG_S = 0.2
 _PRESENCE_TIMEOUT_S = 2.0
+_MAX_CALL_DURATION_S = 8.5
 _SILENT_LIST_DURATION_S = 21.0  # three accountants, once timeouts have raised the client's estimate of the round trip
 _TARGET_UTILIZATION = 0.8
 _UTILIZATION_MARGIN = 0.05
@@ -192,6 +193,7 @@ class Edge:
             active_session_count=len(active),
             frame_rate=len(active) * FPS,
             late_percent=int(statistics.median([session.late_percent for session in active] or [0])),
+            late_percent_sum=sum(session.late_percent for session in active),
             max_frame_rate=self.capacity * FPS,
             spare_frame_rate=(-len(active) if self.is_stalling else spare_count) * FPS,
         )
@@ -280,10 +282,14 @@ class Camera:
     async def _open_session(self, endpoint, method, request, *, timeout_s):
         edge = self._fleet.edges_by_name[endpoint.name]
         self._fleet.attempt_count += 1
-        round_trip_s = self.network.draw_round_trip_s(edge, self._fleet.now_s)
-        if not edge.is_alive or round_trip_s == math.inf:
+        if not edge.is_alive:
             await asyncio.sleep(timeout_s)
             raise UnavailableError("no answer")
+        timeout_at_s = self._fleet.now_s + _MAX_CALL_DURATION_S
+        while (round_trip_s := self.network.draw_round_trip_s(edge, self._fleet.now_s)) == math.inf:
+            await asyncio.sleep(1)  # until the retransmission
+            if self._fleet.now_s > timeout_at_s:
+                raise UnavailableError("no answer")
         await asyncio.sleep(1.5 * round_trip_s)  # the first exchange fetches the edge's key
         session = edge.open_session(self, request)
         await asyncio.sleep(round_trip_s / 2)

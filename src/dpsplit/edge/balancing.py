@@ -16,6 +16,7 @@ from dpsplit.clients.edge_list import merge_edges
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.tasks import run_concurrently, run_for_each, sleep_until_tick
 from dpsplit.configuration.endpoints import Endpoint
+from dpsplit.edge.host_limit import HostLimit
 from dpsplit.edge.model_cache import ModelCache
 from dpsplit.edge.move_planner import LoadLimit, MovePlanner, WorkerLoad
 from dpsplit.edge.worker_pool import REPORT_INTERVAL_S, WorkerPool
@@ -39,6 +40,7 @@ _MAX_HANDOVER_S = 5.0
 _MAX_STALENESS_FRACTION = 0.3
 # What fewer devices state shows their own links, and not the edge.
 _MIN_STATEMENT_COUNT = 10
+_MIN_MEAN_STATEMENT_COUNT = 200  # one device without a link then adds half a point to the mean
 
 _logger = logging.getLogger(__name__)
 
@@ -50,6 +52,7 @@ class Balancer:
         self._models = models
         self._peers: dict[str, tuple[float, EdgeListing]] = {}  # by name, with the time of the announcement
         self._load_limit = LoadLimit()
+        self._host_limit = HostLimit()
         self._is_stopping = False
         self.handlers: Handlers = {LIST_EDGES: self._list_edges}
 
@@ -70,9 +73,9 @@ class Balancer:
         spare_rate = sum(worker.spare_frame_rate for worker in workers if not worker.is_unreachable)
         frame_rate = sum(worker.planned_frame_rate for worker in workers)
         max_frame_rate = sum(worker.report.max_frame_rate for worker in workers)
-        return int(
-            min(spare_rate, self._load_limit.compute_max_spare_rate(frame_rate, max_frame_rate, time.monotonic()))
-        )
+        now_s = time.monotonic()
+        spare_rate = min(spare_rate, max(0.0, self._host_limit.compute_spare_frame_rate(frame_rate, now_s)))
+        return int(min(spare_rate, self._load_limit.compute_max_spare_rate(frame_rate, max_frame_rate, now_s)))
 
     async def hand_over_devices(self) -> None:
         """Ask every device to leave, and return once all have. The wait is short if no other edge offers capacity."""
@@ -102,10 +105,15 @@ class Balancer:
         ]
 
     def _get_signed_spare_rates(self, workers: list[WorkerState]) -> list[float]:
-        """All of an outdated edge's load is an excess."""
+        """All of an outdated edge's load is an excess. The workers share an excess of the host by their load."""
         if self.is_outdated():
             return [-worker.report.frame_rate for worker in workers]
-        return [worker.report.spare_frame_rate for worker in workers]
+        reports = [worker.report for worker in workers]
+        frame_rate = sum(report.frame_rate for report in reports)
+        host_rate = self._host_limit.compute_spare_frame_rate(frame_rate, time.monotonic())
+        if host_rate < 0:
+            return [min(report.spare_frame_rate, host_rate * report.frame_rate / frame_rate) for report in reports]
+        return [report.spare_frame_rate for report in reports]
 
     def _build_listing(self) -> EdgeListing:
         endpoint = self._runtime.endpoint
@@ -113,6 +121,7 @@ class Balancer:
         reports = [worker.report for worker in workers]
         statement_count = sum(report.active_session_count for report in reports)
         late_percent_sum = sum(report.late_percent * report.active_session_count for report in reports)
+        mean_late_percent = sum(report.late_percent_sum for report in reports) / max(1, statement_count)
         return EdgeListing(
             endpoint.name,
             endpoint.host,
@@ -123,6 +132,7 @@ class Balancer:
             max_frame_rate=round(sum(report.max_frame_rate for report in reports)),
             excess_frame_rate=math.ceil(sum(max(0.0, -rate) for rate in self._get_signed_spare_rates(workers))),
             late_percent=late_percent_sum // statement_count if statement_count >= _MIN_STATEMENT_COUNT else 0,
+            mean_late_percent=mean_late_percent if statement_count >= _MIN_MEAN_STATEMENT_COUNT else 0.0,
         )
 
     async def _announce_edge(self, accountant: Endpoint) -> None:
@@ -171,6 +181,7 @@ class Balancer:
             own = self._build_listing()
             peers = self._list_peers(_MAX_OFFER_AGE_S)
             self._load_limit.observe_listings(own, peers, time.monotonic())
+            self._host_limit.observe_listings(own, peers, time.monotonic())
             for worker, command in zip(workers, planner.plan_moves(own, peers, loads, time.monotonic()), strict=True):
                 worker.client.send_command(command)
 

@@ -177,6 +177,7 @@ class Worker:
             idle_reasons={table.sessions[index].device_id: reason for index, reason in idle_reasons.items()},
             frame_rate=frame_rate,
             late_percent=int(np.median(table.records["late_percent"][active_ids])) if len(active_ids) else 0,
+            late_percent_sum=int(table.records["late_percent"][active_ids].sum()),
             max_frame_rate=service.load.compute_max_frame_rate(now_s),
             spare_frame_rate=service.load.compute_spare_frame_rate(frame_rate, now_s),
             slowness=service.load.describe_slowness(now_s),

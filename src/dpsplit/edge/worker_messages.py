@@ -102,6 +102,7 @@ class WorkerReport(Struct):
     idle_reasons: dict[str, str] = {}  # by device
     frame_rate: float = 0.0  # of the present primary sessions: the declared or the measured one, whichever is higher
     late_percent: int = 0  # the median of what the active sessions state
+    late_percent_sum: int = 0  # of the same
     max_frame_rate: float = 0.0  # the capacity
     spare_frame_rate: float = 0.0  # negative if devices should move
     slowness: str = ""  # why the worker is slow

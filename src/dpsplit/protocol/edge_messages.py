@@ -47,6 +47,7 @@ class EdgeListing(Struct, frozen=True, array_like=True):
     max_frame_rate: Count = 0  # the capacity
     excess_frame_rate: Count = 0  # the load that it needs to shed
     late_percent: Count = 0  # the median of what its devices state
+    mean_late_percent: Annotated[float, Meta(ge=0, le=255)] = 0.0  # the same as a mean, or 0 with few devices
     age_ms: Count = 0  # since the announcement; the accountant sets it
 
 
