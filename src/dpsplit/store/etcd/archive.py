@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import hashlib
 import shutil
+import threading
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated
@@ -43,6 +44,7 @@ class Archive:
     def __init__(self, member_directory: Path, reserved_bytes: int) -> None:
         self._directory = member_directory / ARCHIVE_DIRECTORY_NAME
         self._reserved_bytes = reserved_bytes
+        self._write_lock = threading.Lock()  # all members' sweeps write the same values, through one temporary name
         self.handlers: Handlers = {WRITE_ARCHIVE: self._serve_write, READ_ARCHIVE: self._serve_read}
 
     async def read_values(self, digests: Iterable[bytes]) -> dict[bytes, bytes]:
@@ -77,7 +79,8 @@ class Archive:
         free_bytes = shutil.disk_usage(self._directory.parent).free
         if free_bytes < self._reserved_bytes:
             raise OSError(f"its disk has {free_bytes >> 20} MiB free, and store.quota_mib must stay free")
-        write_files_atomically({self._get_path(digest): value for digest, value in index_values(values).items()})
+        with self._write_lock:
+            write_files_atomically({self._get_path(digest): value for digest, value in index_values(values).items()})
 
     def _get_path(self, digest: bytes) -> Path:
         return self._directory / digest[:1].hex() / digest.hex()

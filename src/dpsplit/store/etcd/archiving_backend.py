@@ -11,7 +11,7 @@ import logging
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import TypeVar
 
-from dpsplit.common.errors import ConflictError, DpsplitError, UnavailableError
+from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, UnavailableError
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.endpoints import StoreEndpoint
 from dpsplit.protocol.identity import Role
@@ -31,9 +31,11 @@ _MIN_SWEEP_INTERVAL_S = 600.0
 _RETRY_DELAY_S = 5.0
 _MIN_ARCHIVED_BYTES = 1024
 _CALL_TIMEOUT_S = 0.7  # a client waits 1 s for a member, and 1 s more per MiB
+_SWEEP_CALL_TIMEOUT_S = 30.0
 _PROBLEM_LABEL = "the archive"
 
 _Item = TypeVar("_Item")
+_Put = tuple[str, bytes]  # a key and its value
 
 _logger = logging.getLogger(__name__)
 
@@ -72,11 +74,14 @@ class ArchivingBackend:
 
     async def commit_transactions(self, transactions: list[Transaction]) -> Sequence[int | None]:
         """A restore writes faster than a sweep moves, so its old values go to the archives at once."""
-        values = {key: value for item in transactions for key, value in item.puts.items()}
-        if any(key.startswith(MODEL_BLOB_PREFIX) for key in values) and not await self._store.get_entry(COMPLETE_KEY):
-            references = await self._archive_old_values(values)
+        blob_puts = [put for item in transactions for put in item.puts.items() if put[0].startswith(MODEL_BLOB_PREFIX)]
+        for key, value in blob_puts:
+            if is_reference(key, value):
+                raise InvalidInputError(f"the value of {key} has the form of a reference to the archive")
+        if blob_puts and not await self._store.get_entry(COMPLETE_KEY):
+            references = await self._archive_old_values(blob_puts, _CALL_TIMEOUT_S)
             transactions = [
-                dataclasses.replace(item, puts={key: references.get(key, value) for key, value in item.puts.items()})
+                dataclasses.replace(item, puts={put[0]: references.get(put, put[1]) for put in item.puts.items()})
                 for item in transactions
             ]
         return await self._backend.commit_transactions(transactions)
@@ -119,14 +124,14 @@ class ArchivingBackend:
         self._problems[_PROBLEM_LABEL] = (
             self._restore_error or "it copies old versions from the other members' archives"
         )
-        try:
-            values = await self._fetch_values({digest: keys_by_digest[digest] for digest in missing_digests})
-        except ConflictError as error:
-            self._record_restore_error(error)
-            return
+        values, absent_names = await self._fetch_values(missing_digests)
         try:
             await self._archive.write_values(values.values())
         except UnavailableError as error:
+            self._record_restore_error(error)
+        try:
+            _check_values({digest: keys_by_digest[digest] for digest in missing_digests}, values, absent_names)
+        except ConflictError as error:
             self._record_restore_error(error)
 
     def _record_restore_error(self, error: DpsplitError) -> None:
@@ -134,66 +139,70 @@ class ArchivingBackend:
         self._problems[_PROBLEM_LABEL] = self._restore_error
 
     async def _move_values(self, entries: Mapping[str, Entry]) -> None:
-        references = await self._archive_old_values({key: entry.value for key, entry in entries.items()})
+        puts = [(key, entry.value) for key, entry in entries.items()]
+        references = await self._archive_old_values(puts, _SWEEP_CALL_TIMEOUT_S)
         await run_concurrently(
             *(
                 self._store.commit_transaction(Transaction({key: entries[key].revision}, {key: reference}))
-                for key, reference in references.items()
+                for (key, _), reference in references.items()
             )
         )
 
-    async def _archive_old_values(self, values: Mapping[str, bytes]) -> dict[str, bytes]:
-        """Return the references of those `values` that are old, by key. Return none unless every member has them."""
-        if all(len(value) < _MIN_ARCHIVED_BYTES for value in values.values()):
+    async def _archive_old_values(self, puts: Sequence[_Put], timeout_s: float) -> dict[_Put, bytes]:
+        """Return the references of those `puts` that are old. Return none unless every member has their values."""
+        if all(len(value) < _MIN_ARCHIVED_BYTES for _, value in puts):
             return {}
         latest_version, _ = await read_latest_entry(self._store)
-        old_values = {key: value for key, value in values.items() if _is_archivable(key, value, latest_version)}
+        old_puts = [(key, value) for key, value in puts if _is_archivable(key, value, latest_version)]
         client = self._runtime.client
         try:
-            for group in _split_items(old_values.values()):
+            for group in _split_items([value for _, value in old_puts]):
                 calls = [
-                    client.call_method(peer, WRITE_ARCHIVE, group, timeout_s=_CALL_TIMEOUT_S)
-                    for peer in self._list_peers()
+                    client.call_method(peer, WRITE_ARCHIVE, group, timeout_s=timeout_s) for peer in self._list_peers()
                 ]
                 await run_concurrently(self._archive.write_values(group), *calls)
         except DpsplitError:  # they stay in etcd until a later sweep
             return {}
-        return {key: encode_reference(value) for key, value in old_values.items()}
+        return {(key, value): encode_reference(value) for key, value in old_puts}
 
     async def _resolve_entries(self, entries: dict[str, Entry]) -> dict[str, Entry]:
         keys_by_digest = _list_referenced_keys(entries)
         if not keys_by_digest:
             return entries
         values = await self._archive.read_values(keys_by_digest)
-        values |= await self._fetch_values(
-            {digest: key for digest, key in keys_by_digest.items() if digest not in values}
-        )
+        fetched_values, absent_names = await self._fetch_values(keys_by_digest.keys() - values.keys())
+        values |= fetched_values
+        _check_values(keys_by_digest, values, absent_names)
         return {
             key: entry._replace(value=values[get_digest(entry.value)]) if is_reference(key, entry.value) else entry
             for key, entry in entries.items()
         }
 
-    async def _fetch_values(self, keys_by_digest: Mapping[bytes, str]) -> dict[bytes, bytes]:
-        """Return the values from the other members. Raise ConflictError only if all of them answer without one."""
+    async def _fetch_values(self, digests: set[bytes]) -> tuple[dict[bytes, bytes], list[str]]:
+        """Return the values that the other members have, and the names of those that have not answered."""
         values: dict[bytes, bytes] = {}
         absent_names = []
         for peer in self._list_peers():
             try:
-                for group in _split_items(keys_by_digest.keys() - values.keys()):
+                for group in _split_items(digests - values.keys()):
                     response = await self._runtime.client.call_method(peer, READ_ARCHIVE, group)
                     values |= index_values(response)
             except DpsplitError:
                 absent_names.append(peer.name)
-        for digest in keys_by_digest.keys() - values.keys():
-            if absent_names:
-                raise UnavailableError(f"the value of {keys_by_digest[digest]} awaits {' or '.join(absent_names)}")
-            raise ConflictError(
-                f"no member's archive has the value of {keys_by_digest[digest]}; restore a backup that holds it"
-            )
-        return {digest: values[digest] for digest in keys_by_digest}
+        return values, absent_names
 
     def _list_peers(self) -> list[StoreEndpoint]:
         return [endpoint for endpoint in get_member_endpoints(self._runtime) if endpoint.name != self._runtime.name]
+
+
+def _check_values(keys_by_digest: Mapping[bytes, str], values: Mapping[bytes, bytes], absent_names: list[str]) -> None:
+    """Raise if `values` lacks a digest: ConflictError if every member has answered, and otherwise UnavailableError."""
+    for digest in keys_by_digest.keys() - values.keys():
+        if absent_names:
+            raise UnavailableError(f"the value of {keys_by_digest[digest]} awaits {' or '.join(absent_names)}")
+        raise ConflictError(
+            f"no member's archive has the value of {keys_by_digest[digest]}; restore a backup that holds it"
+        )
 
 
 def _list_referenced_keys(entries: Mapping[str, Entry]) -> dict[bytes, str]:
