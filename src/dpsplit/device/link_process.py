@@ -90,11 +90,15 @@ class _ParentWriter(logging.Handler):
         text = _log_prefix.get() + self.format(record)
         self.send_message(None, logging.LogRecord(record.name, record.levelno, "", 0, text, None, None))
 
+    @property
+    def has_due_release(self) -> bool:
+        return bool(self._due_times_s)
+
     def send_message(self, camera_number: int | None, message: object) -> None:
         with self._backlog_lock:
             self._backlog += self._deferred_content + pack_message((camera_number, message))
             self._deferred_content = b""
-        if not self._due_times_s and time.monotonic() < self.next_release_s - self._quiet_interval_s:
+        if not self.has_due_release and time.monotonic() < self.next_release_s - self._quiet_interval_s:
             self.flush_backlog()
 
     def defer_message(self, camera_number: int, message: object) -> None:
@@ -141,10 +145,11 @@ class _LinkProcess:
             self._writer.flush_backlog()
 
     async def _poll_messages(self) -> None:
-        """Each slot reads the messages too."""
+        """Each slot reads the messages too. Near a release none is read, since its size would delay that release."""
         alive_at_s = 0.0
         while not self._parent.is_closed:
-            self._read_messages()
+            if not self._writer.has_due_release and self._find_next_slot_s() > time.monotonic() + _NOISE_TIME_S:
+                self._read_messages()
             if time.monotonic() >= alive_at_s:
                 alive_at_s = time.monotonic() + _ALIVE_INTERVAL_S
                 self._send_message(None, None)
@@ -152,9 +157,11 @@ class _LinkProcess:
             await asyncio.sleep(_ALIVE_INTERVAL_S if is_periodic else _POLL_INTERVAL_S)
 
     def _send_message(self, camera_number: int | None, message: object) -> None:
-        read_times_s = [runner.timer_s for runner in self._runners.values()]
-        self._writer.next_release_s = min(read_times_s, default=float("inf")) + self._noise_allowance_s
+        self._writer.next_release_s = self._find_next_slot_s() + self._noise_allowance_s
         self._writer.send_message(camera_number, message)
+
+    def _find_next_slot_s(self) -> float:
+        return min((runner.timer_s for runner in self._runners.values()), default=float("inf"))
 
     def _pad_clean_work(self, start_s: float) -> None:
         """Block the loop for a fixed time. Another camera's release may be due, and must not show these cells' cost."""
