@@ -41,5 +41,6 @@ Of the 6.0 million frames that were not on time, 2.6 million timed out, 2.4 mill
 
 - **The largest district's host saturated its network, and took more load.** Its processor was 44% idle, so the edge advertised spare capacity and served up to 77,000 frames/s, where its district has 71,000. Every few seconds 5 to 25% of its frames were lost, and its network's p99 was above 500 ms. The rule for a slow host looks at the median device for 2 s without a break, and never fired. When other events left it 55,000 frames/s, the district had 100%. We had taken this case as shown, by a model in which a slow host is steadily slow.
 - **The simulator still stalls.** A process handles new sessions and faults in the interpreter, 6.0 million frames in all, and one stood still for 3.9 s. The worst device host had 87.8% with three idle cores; the median one had 99.2%.
-- **A new version caused moves.** Edges reset the connections of a part of the downloads, and those cameras left "an edge that does not supply the version". The fleet opened 8,300 sessions in those 10 s and fell to 93%. The partition ended in the same seconds, so its share is not known. The partitioned cameras needed 19 s, against L1's 10 s.
+- **The new version's downloads pushed that host over.** Its district fell to 78% for 10 s, and the fleet opened 8,300 sessions. We first blamed cameras that leave "an edge that does not supply the version", but the logs date all of those to the start: edges reset a part of the first downloads, and each reset caused a move.
+- **The partitioned cameras** needed 19 s after their return, against L1's 10 s.
 - **The feed fell behind again,** although its benchmark now changes sessions. Each copy was one process at 1.15 cores, with 24,400 crossings a second and the new counts of tracks. The services refused 2,137 queries, missed 0.35% of the watched releases, and needed 90 s after the load. Every count was stored rightly.
