@@ -7,6 +7,7 @@ from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView
 from dpsplit.simulation.fleet import Fleet
 from dpsplit.simulation.frame_bank import CameraKind, build_frame_bank
+from dpsplit.simulation.host import _choose_full_device_niceness
 from dpsplit.simulation.precomputed import DRAW_COUNT, observe_clip
 from dpsplit.simulation.scenario import Scenario
 
@@ -45,6 +46,16 @@ def test_edges_that_fail_together_spread_their_devices_over_more_processes(times
     processes = Fleet(Scenario.model_validate({"seed": 1, "duration_s": 9} | table)).processes
     assert len(processes) == process_count
     assert all(len({device.district for device in process.devices}) == 4 for process in processes)
+
+
+@pytest.mark.parametrize(
+    ("device_count", "precomputed_fraction", "fps", "has_lower_priority"),
+    [(1100, 0.975, 15, True), (15_000, 0.999, 15, False), (240, 0.9, 1, False), (100, 0, 15, False)],
+)
+def test_full_devices_yield_only_to_a_few_dense_processes(device_count, precomputed_fraction, fps, has_lower_priority):
+    settings = {"device_count": device_count, "precomputed_fraction": precomputed_fraction, "fps": fps}
+    fleet = Fleet(Scenario.model_validate({"seed": 1, "duration_s": 9, "fleet": settings}))
+    assert (_choose_full_device_niceness(fleet.processes) > 0) == has_lower_priority
 
 
 def test_precomputed_emissions_follow_those_of_a_full_device(tmp_path):

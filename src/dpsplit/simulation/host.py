@@ -28,7 +28,7 @@ from dpsplit.simulation.deployment import build_budget_plan
 from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.feed_observer import FeedObserver
 from dpsplit.simulation.final_read import record_final_state, wait_for_due_round
-from dpsplit.simulation.fleet import DevicePlan, Fleet
+from dpsplit.simulation.fleet import DevicePlan, DeviceProcessPlan, Fleet
 from dpsplit.simulation.history import FULL_DEVICE, PRECOMPUTED_DEVICE, TRAINER, write_run_record
 from dpsplit.simulation.host_state import HostState, build_run_record
 from dpsplit.simulation.injector import Injector
@@ -53,6 +53,8 @@ _LEADER_POLL_INTERVAL_S = 0.2
 _NICENESS_BY_ROLE = dict.fromkeys(SERVER_ROLES, 5) | {Role.EDGE: 0, Role.DEVICE: 0}
 _MAX_FRAMES_PER_CORE_S, _PRECOMPUTED_FRAME_WEIGHT = 50, 0.2
 _PRECOMPUTED_FRAME_TIME_S = 0.00007  # with the servers' share
+_FULL_DEVICE_NICENESS = 10
+_MIN_DENSE_FRAME_RATE = 1000
 
 
 def _count_cameras_per_core(devices: Sequence[DevicePlan]) -> float:
@@ -60,6 +62,13 @@ def _count_cameras_per_core(devices: Sequence[DevicePlan]) -> float:
     precomputed_core_count = _PRECOMPUTED_FRAME_TIME_S * sum(device.fps for device in devices if device.is_precomputed)
     full_count = sum(not device.is_precomputed for device in devices)
     return max(1, full_count / max(1, count_cores() - precomputed_core_count))
+
+
+def _choose_full_device_niceness(plans: Sequence[DeviceProcessPlan]) -> int:
+    """Return what full devices add to their niceness, where they could starve a few dense processes of CPU."""
+    rates = [sum(device.fps for device in plan.devices) for plan in plans if plan.devices[0].is_precomputed]
+    is_outnumbered = 2 * len(rates) < len(plans)
+    return _FULL_DEVICE_NICENESS if is_outnumbered and max(rates, default=0) >= _MIN_DENSE_FRAME_RATE else 0
 
 
 class Host:
@@ -101,6 +110,7 @@ class Host:
             self._names_by_process[Role.OPERATOR, APPROVER_NAME] = []
         arguments = [str(layout.output_directory), str(layout.data_directory), str(len(self._devices))]
         arguments.append(str(_count_cameras_per_core(self._devices)))
+        arguments.append(str(_choose_full_device_niceness(plans)))
         self._launcher = Launcher(SimulationProgram, arguments, layout.log_directory, self._receive_notification)
         self._device_kinds = {
             plan.name: PRECOMPUTED_DEVICE if plan.devices[0].is_precomputed else FULL_DEVICE for plan in plans

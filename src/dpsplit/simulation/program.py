@@ -98,7 +98,12 @@ class SimulationProgram:
     """The launcher's program. Whatever the constructor loads or computes, all processes share."""
 
     def __init__(
-        self, output_directory: str, data_directory: str, local_device_count: str, cameras_per_core: str
+        self,
+        output_directory: str,
+        data_directory: str,
+        local_device_count: str,
+        cameras_per_core: str,
+        full_device_niceness: str,
     ) -> None:
         self._layout = Layout(Path(output_directory), Path(data_directory))
         self._scenario = Scenario.model_validate_json(self._layout.scenario_path.read_bytes())
@@ -107,6 +112,7 @@ class SimulationProgram:
         self._devices_by_process = {process.name: process.devices for process in fleet.processes}
         self._plans = fleet.devices
         self._cameras_per_core = float(cameras_per_core)
+        self._full_device_niceness = int(full_device_niceness)
         self._devices_by_id = {plan.device_id: plan for plan in fleet.devices}
         self._table = FaultTable(self._layout.table_path)
         self._trace = load_saved_trace(self._layout.history_directory)
@@ -221,6 +227,7 @@ class SimulationProgram:
             await run_concurrently(*coroutines)
 
     async def _run_full_devices(self, plans: Sequence[DevicePlan], row: int, notify: Callable[..., None]) -> None:
+        os.nice(self._full_device_niceness)
         timers = TimerWheel(MIN_RESOLUTION_S, offset_s=random.uniform(0, MIN_RESOLUTION_S))
         slowdown_factor = self._cameras_per_core / len(plans)  # each device sees the CPU time of the whole process
         count_result = self._build_result_counter(row)
