@@ -58,3 +58,30 @@ Processes now hold devices of all districts. A failed edge then sends a share of
 | Waiting slots are interpreted before waiting replies | 0 skipped frames against 188 when a round opens, in one run each of 800 devices |
 | 6 system calls for a device's file, in place of about 30 | Not timed alone. File writes had 12% of the samples during renewals. |
 | 64 devices start at a time, with their keys loaded before | 400 devices per process are online in 5.8 to 8.4 s, against 12 |
+| Dense processes outrank a host's full devices | 1,285 skipped frames against 15,086 of 149,000, with 800 precomputed and 28 full devices on four shared cores, one run each |
+| Starting slots up to 90 ms late, in place of 65. Not kept. | Under stalls of 90 ms in every 200, 92.7% on time against 92.0%, but with bursts of 3,000 events for the interpreter |
+
+## Results
+
+`benchmarks/simulated_frame_cost.py --device-count 400 --duration-s 60` ran alternately on four cores of a Xeon, at a machine load of 30 to 110. The time includes the first round's announcement and two renewals.
+
+| Code | Microseconds per frame | On time |
+| --- | --- | --- |
+| a905d724 | 190, 217, 208 | 95.2%, 92.5%, 100% |
+| 70446382 | 42, 50, 40 | 99.97%, 99.7%, 100% |
+
+| Other runs | Microseconds per frame |
+| --- | --- |
+| 800 devices with steady grants, in seconds without a call | 24 to 31 |
+| 1,200 devices with steady grants, and two rounds of 240 uploads in 105 s; 99.99% on time | 40 |
+| The full fleet at 4a733b59, on AMD EPYC hosts behind software tunnels, with its faults | 54, against 243 |
+
+**The goal of 40 is met only while nothing but frames happens.** In the full fleet, 0.4% of the requests left after their round trip had passed, and 1.6% of the frames were interpreted. 0.6% were skipped, against 0.3% before, and those were 40% of all losses. They came in episodes, the largest on hosts whose hypervisor withheld CPU time, and in the first second, when all full devices start their networks. The priority of dense processes followed from that run. Its effect at that size is not in this file.
+
+## What stands in the way
+
+- **A stall longer than the round trip still loses frames,** and now those of 400 cameras at once. A reply cannot be computed before its request has left.
+- **Calls are interpreted.** A renewal costs a device's process about 4 ms, a round's parameters 2.5 ms and a failover 4 ms. They come in bursts, since all devices start together.
+- **The start.** 3,200 devices took 19 and 28 s on four cores, which is 23 and 35 ms of CPU time each, servers included. The profile is flat: datagram calls have a fifth of a device's part, and TLS a fifth. 40,000 in 15 s on 32 cores would need 12 ms. The full fleet's 99% had a session after 24 s.
+- **Memory** is about 0.45 MB per device: 165 MB for a process of 350.
+- **Compiling** takes about 30 s, once per installation.
