@@ -14,6 +14,16 @@
 
 Counting a long stall twice would name a slow worker after 0.8 s instead of 1.6. We built and removed it: it was not the tail's cause, and it would move cameras off hosts that are only noisy.
 
+## What the next run of the full fleet showed
+
+That run had the changes above. A slow edge's cameras were on time again after 2.9 s instead of 7.2, the last standby came after 7.2 s instead of 8.1, and 90% had the new version after 33 s. But two results were no better.
+
+**The partitioned cameras took 19 s,** and the fleet opened 8,285 sessions in the 10 s after the partition. So our diagnosis had been incomplete. A searching camera had up to 24 attempts open, each retransmitting, and all of them succeeded when its link returned. With retransmissions added to the model, a camera opened nine sessions. A search that follows one without any answer now keeps two attempts, in a random order, and the model's cameras open at most four, with the standby and the return home. The price: if all edges but one are silent, a camera can take about 19 s to find it, where one pass took 4.
+
+**The largest district had 95.5%.** Its edge's host lost 5 to 25% of the datagrams in bursts from about 70,000 frames/s, with idle cores, and the edge kept taking guests. No device was late for long enough to leave, and the median device stated no lateness in most seconds. An edge now compares its devices' *mean* with the median edge's, and sheds 15% while that stays a point higher (`edge/host_limit.py`). We had [rejected shedding for statements](sessions-and-moves.md#decisions), because a district with a bad network would be spread over the fleet for nothing. The limit therefore stops at the median edge's load. Replayed on that run's first 530 s, without the effect of the moves, the rule fires 48 times for that edge from second 28, 15 times for the next largest, and 10 times for the other 22 together.
+
+At the first boot, the busiest edges' listeners reset model downloads, and at least 1,669 cameras left for other edges. We kept that: a camera without a model gains from the move.
+
 ## Lowering a real edge's capacity
 
 One machine cannot generate three times a worker's capacity and leave room for the other edges. So the fault `limit_workers` stops the workers for most of every 10 ms. That is harder than the case that it stands for, since the worker must also discover its new capacity.
