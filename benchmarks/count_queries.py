@@ -59,7 +59,7 @@ YEAR_DAY_COUNT = 365
 YEAR_SHARD = 0
 OPEN_MINUTE_COUNT = 59
 SHAPE_NAMES = count_messages.get_shape_names(LAYOUT)
-TRUTH_FILE_NAME = "expected.npz"
+EXPECTED_FILE_NAME = "expected.npz"
 
 
 class Fleet(NamedTuple):
@@ -231,7 +231,7 @@ async def create_deployment(directory: Path, camera_count: int) -> dict[str, flo
             if shard == YEAR_SHARD:
                 year[:, -age] = values[:, indexes.searchsorted(camera_index)].sum(1)
     np.savez(
-        directory / TRUTH_FILE_NAME,
+        directory / EXPECTED_FILE_NAME,
         end_day=end_day,
         camera_index=camera_index,
         month=month,
@@ -249,17 +249,17 @@ class Query(NamedTuple):
 
 
 def build_queries(directory: Path) -> dict[str, Query]:
-    truth = np.load(directory / TRUTH_FILE_NAME)
-    fleet = build_fleet(len(truth["open_counts"]))
-    end_s = 86400 * int(truth["end_day"])
-    open_values = np.array([truth["open_counts"], np.full(len(fleet.shards), 60 * OPEN_MINUTE_COUNT)])
+    expected = np.load(directory / EXPECTED_FILE_NAME)
+    fleet = build_fleet(len(expected["open_counts"]))
+    end_s = 86400 * int(expected["end_day"])
+    open_values = np.array([expected["open_counts"], np.full(len(fleet.shards), 60 * OPEN_MINUTE_COUNT)])
     district_values = np.array([np.bincount(fleet.districts, item, DISTRICT_COUNT) for item in open_values], np.int64)
-    hours = np.concatenate([truth["month"].reshape(2, DISTRICT_COUNT, -1), district_values[..., None]], 2)
-    days = np.concatenate([truth["month"].sum(3), district_values[..., None]], 2)
-    year = np.concatenate([truth["year"], open_values[:, truth["camera_index"], None]], 1)
+    hours = np.concatenate([expected["month"].reshape(2, DISTRICT_COUNT, -1), district_values[..., None]], 2)
+    days = np.concatenate([expected["month"].sum(3), district_values[..., None]], 2)
+    year = np.concatenate([expected["year"], open_values[:, expected["camera_index"], None]], 1)
     until = {"until": str(end_s + 60 * OPEN_MINUTE_COUNT)}
     month = until | {"since": str(end_s - 86400 * MONTH_DAY_COUNT), "interval": "1h"}
-    camera = {"device": str(fleet.device_ids[truth["camera_index"]]), "since": str(end_s - 86400 * YEAR_DAY_COUNT)}
+    camera = {"device": str(fleet.device_ids[expected["camera_index"]]), "since": str(end_s - 86400 * YEAR_DAY_COUNT)}
     district_order = sorted(range(DISTRICT_COUNT), key=str)
     fleet_hours = hours.sum(1, keepdims=True)
     return {
@@ -340,7 +340,7 @@ async def measure_queries(directory: Path, run_count: int, is_selected: Callable
 async def run_benchmark(options: argparse.Namespace) -> dict[str, Any]:
     directory = options.data_directory.resolve()
     metrics: dict[str, Any] = {"core_count": len(os.sched_getaffinity(0))}
-    if not (directory / TRUTH_FILE_NAME).exists():
+    if not (directory / EXPECTED_FILE_NAME).exists():
         await asyncio.to_thread(directory.mkdir, parents=True, exist_ok=True)
         metrics |= await create_deployment(directory, options.cameras)
     return metrics | await measure_queries(directory, options.runs, lambda name: options.only in name)

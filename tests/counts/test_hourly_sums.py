@@ -59,7 +59,7 @@ class Service:
         async def read_database(query, *arguments):
             return query(self.connection, *arguments)
 
-        return await group_workers.GroupSummer(self.path, read_database).sum_page(request, self.directory, 1)
+        return await group_workers.GroupAggregator(self.path, read_database).sum_page(request, self.directory, 1)
 
     def count_periods(self, boundaries):
         return [len(plan.periods) for plan in plan_query(self.connection, self.directory, boundaries, [0, 1])]

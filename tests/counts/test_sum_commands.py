@@ -116,7 +116,7 @@ async def test_sums_without_minutes_survive_damage_a_lost_disk_and_the_loss_of_e
         (path,) = directory.glob(f"*.{files.get_shard('a1'):02d}.*.parquet")
         path.write_bytes(path.read_bytes().replace(b"PAR1", b"PAR2", 1))
         assert await check_counts()
-        await wait_until(lambda: not path.exists() or path.read_bytes().startswith(b"PAR1"), 120)
+        await wait_until(lambda: not path.exists() or path.read_bytes().startswith(b"PAR1"), 400)
         await wait_for_files(room)
 
         await restart_services(shutil.rmtree, ["second"])
@@ -139,9 +139,9 @@ async def test_split_service_is_removed_only_once_its_parts_have_its_hourly_sums
     keys = [files.FileKey(START_MINUTE // 1440, shard) for shard in range(files.SHARD_COUNT)]
     await compute_in_child(write_files, get_data_directory(room), ALL_CAMERAS, keys, keys[0].hours, timeout_s=300)
     delete_minutes(get_data_directory(room))
-    obstacle = get_data_directory(room, "low") / files.DIRECTORY_NAME / files.INCOMING_DIRECTORY_NAME
-    obstacle.parent.mkdir(parents=True)
-    obstacle.symlink_to("absent")  # so no copy can be stored
+    dangling_link = get_data_directory(room, "low") / files.DIRECTORY_NAME / files.INCOMING_DIRECTORY_NAME
+    dangling_link.parent.mkdir(parents=True)
+    dangling_link.symlink_to("absent")  # so no copy can be stored
     async with room.run_servers():
         await room.enroll_devices(*DEVICE_IDS)
         await room.run_command("fleet", "publish", "--yes")
@@ -149,7 +149,7 @@ async def test_split_service_is_removed_only_once_its_parts_have_its_hourly_sums
         remove_service(room, "feed")
         output = await room.run_command("fleet", "publish", "--yes", expected_status=1)
         assert "low lacks reports of 2 hours" in output
-        obstacle.unlink()
+        dangling_link.unlink()
         await wait_for_files(room, "low", files.SHARD_COUNT // 2)
         await room.run_command("fleet", "publish", "--yes")
         shutil.rmtree(get_data_directory(room) / files.DIRECTORY_NAME)  # so only the parts can supply the sums

@@ -54,11 +54,11 @@ def plan_page(
     )
     page_size = 1 + int(worker_count * _MAX_WORKER_COST_S / (minute_cost_s + _PERIOD_COST_S * len(first_plan.periods)))
     subjects = {name: str(groups[name]) for _, name in cameras[:page_size]}
-    worthwhile_part_count = int(len(subjects) * minute_cost_s / _MIN_PART_COST_S)
+    max_part_count = int(len(subjects) * minute_cost_s / _MIN_PART_COST_S)
     worker_parts = []
-    if worthwhile_part_count > 1:
+    if max_part_count > 1:
         device_ids = sort_by_storage(connection, subjects)
-        part_size = math.ceil(len(device_ids) / min(worker_count, worthwhile_part_count))
+        part_size = math.ceil(len(device_ids) / min(worker_count, max_part_count))
         worker_parts = [
             {name: subjects[name] for name in device_ids[start : start + part_size]}
             for start in range(0, len(device_ids), part_size)

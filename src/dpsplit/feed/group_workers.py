@@ -25,7 +25,7 @@ _WORKER_TIMEOUT_S = 300
 _MAX_SCAN_COUNT = 2
 
 
-class GroupSummer:
+class GroupAggregator:
     def __init__(self, data_directory: Path, read_database: Callable[..., Awaitable[Any]]) -> None:
         """`read_database(query, *arguments)` returns `query(connection, *arguments)`, computed in a thread."""
         self._database_path = data_directory / database.FILE_NAME

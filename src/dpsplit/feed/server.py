@@ -41,7 +41,7 @@ from dpsplit.feed.crossing_publisher import CrossingPublisher
 from dpsplit.feed.edge_offsets import EdgeOffsets
 from dpsplit.feed.events import CrossingsStored
 from dpsplit.feed.hourly.engine import repeat_read
-from dpsplit.feed.hourly.keeper import HourlyKeeper
+from dpsplit.feed.hourly.maintenance import HourlyMaintenance
 from dpsplit.feed.incidents import IncidentLog
 from dpsplit.feed.label_copy import LabelCopy
 from dpsplit.feed.live_frames import LiveFrames
@@ -129,8 +129,8 @@ class _FeedService:
         self._store_outage_s, self._setup_read_count = 0.0, 0
         self._labels = LabelCopy(store, runtime.data_directory)
         self._tokens = operators.OperatorTokens(runtime, store)
-        self._hourly = HourlyKeeper(runtime, thread.state)
-        self._summer = group_workers.GroupSummer(runtime.data_directory, self._read_database)
+        self._hourly = HourlyMaintenance(runtime, thread.state)
+        self._aggregator = group_workers.GroupAggregator(runtime.data_directory, self._read_database)
         self._live_frames = LiveFrames()
         self._setups = SetupFollower(store, thread, runtime.name)
         self._moved_ids = self._table.list_moved_devices()
@@ -370,7 +370,7 @@ class _FeedService:
         services = self._runtime.fleet.get_endpoints(Role.FEED)
         local_partitions = {get_partition(item) for item in services if item.host == self._runtime.endpoint.host}
         partition_count = len(local_partitions | {self._state.partition})
-        response = await self._summer.sum_page(request, self._hourly.directory, partition_count)
+        response = await self._aggregator.sum_page(request, self._hourly.directory, partition_count)
         response.may_be_outdated = may_be_outdated or self._hourly.may_lack_hours(request.boundaries[0])
         return response
 

@@ -1,4 +1,4 @@
-"""The DuckDB instance of a process, and the ways in which values reach its queries."""
+"""The DuckDB instance of a process, and helpers that pass values to its queries."""
 
 import functools
 import glob

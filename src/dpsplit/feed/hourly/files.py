@@ -218,14 +218,14 @@ class HourlyDirectory:
             return list(itertools.compress(files, executor.map(self.verify_file, files)))
 
     def verify_file(self, file: HourlyFile) -> bool:
-        """Return whether `file` is intact, and otherwise set it aside. Raise FileNotFoundError if it was replaced."""
+        """Return whether `file` is intact, and otherwise quarantine it. Raise FileNotFoundError if it was replaced."""
         name = file.path.name
         changed_at_ns = file.path.stat().st_ctime_ns
         verified_change_ns, verified_at_s = self._verifications.get(name, (0, 0.0))
         if changed_at_ns == verified_change_ns and time.monotonic() < verified_at_s + _VERIFICATION_LIFETIME_S:
             return True
         if name != build_name(file.key, compute_checksum(file.path)):
-            self._set_aside(file.path)
+            self._quarantine_file(file.path)
             return False
         self._verifications[name] = changed_at_ns, time.monotonic()
         return True
@@ -236,12 +236,12 @@ class HourlyDirectory:
             content.seek(max(0, content.seek(0, os.SEEK_END) - _METADATA_SEARCH_BYTES))
             metadata = _decode_metadata(content.read())
         if metadata is None:
-            self._set_aside(path)
+            self._quarantine_file(path)
             return None
         self._files[name] = file = HourlyFile(path, key, metadata)
         return file
 
-    def _set_aside(self, path: Path) -> None:
+    def _quarantine_file(self, path: Path) -> None:
         _logger.error("%s is damaged; it is derived or copied again if its minutes or a peer's file exist", path)
         path.rename(path.with_name(path.name + DAMAGED_SUFFIX))
         self.has_damaged_files = True

@@ -35,7 +35,10 @@ MEASURE_FIELDS = {
 MEASURE_BIT_COUNT = 3
 TIME_MEASURES = ("observed_s", "sampled_s", "flagged_s", "flag_bits")
 # Files are sorted by section and then by camera, so a query skips the row groups that it does not need.
-TIME_SECTION, SHAPE_SECTION, EVENT_SECTION, EXTREME_SECTION = range(4)
+TIME_SECTION = 0  # seconds of the kind `camera`
+SHAPE_SECTION = 1  # sums of lines and zones
+EVENT_SECTION = 2  # sums of tracks, movements and visits
+EXTREME_SECTION = 3  # peaks and flags, which combine by other operators than addition
 
 SeriesSet = tuple[SeriesKey, ...]
 

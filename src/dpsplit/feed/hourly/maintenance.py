@@ -30,7 +30,7 @@ from dpsplit.transport.runtime import Runtime
 
 _PASS_INTERVAL_S = 5  # each pass also verifies one file
 _CLOSING_DELAY_S = 300  # after which an hour is derived
-_WRITER_FILE_COUNT = 64  # per child process
+_WRITER_FILE_COUNT = 16  # per child process
 _WRITER_TIMEOUT_S = 4 * 3600
 _PEER_INTERVAL_S = 600
 _TRANSFER_TIMEOUT_S = 300
@@ -39,7 +39,7 @@ _MAX_FAILED_PASS_COUNT = 3  # after which the service is unhealthy
 _logger = logging.getLogger(__name__)
 
 
-class HourlyKeeper:
+class HourlyMaintenance:
     def __init__(self, runtime: Runtime, state: FeedState) -> None:
         self._runtime = runtime
         self._state = state

@@ -1,0 +1,63 @@
+# Hourly sums in Parquet
+
+## The problem
+
+A month of 40,000 cameras took an estimated 65 minutes, and a district's month 140 s, because every query decompressed every minute. The aims were 1.5 s for a camera's year, 3 s for a district's month and 8 s for the fleet's, through the command.
+
+Earlier trials had compared engines. PostgreSQL took 2.7 and 8 s for the two months, and 2.2 GB a day. DuckDB on Parquet took 1.3 and 3.0 s, but answered wrongly in silence after 263 of 500 bit flips. Those trials summed three columns of 15 series, by class only, and had no open hour.
+
+Unless stated, figures here are processor seconds on a shared Xeon under heavy load from other work. Repeats differed by up to 40%.
+
+## The limit
+
+A month has 40,000 × 720 × 22 = 634 million values for lines, zones and their time. At 1 ns each that is 0.6 core-seconds, and its 2.1 GB of files take another 0.5 to hash. An open hour has up to 15 million records, for 0.2 s. A district needs an eighth of all that.
+
+## The rows
+
+| Layout | Fleet's month, core-seconds | Writing a day | MB a day |
+| --- | --- | --- | --- |
+| A row per camera, series and hour; 15 series, no grouping | 21 | 15 s | 31 |
+| The same, joined to groups | 30 | | |
+| The same with integer keys, no grouping | 13 | | |
+| 27 series, with tracks, movements and visits; joined to groups and periods, without listing the cameras | 117 | 103 s | 52 |
+| The same, sorted by kind first | 68 | | 66 |
+| **A row per camera, series and day, with 24 columns, and time once per camera**; everything included | **14 to 23** | 16 s | 69 |
+
+The first layout was built and landed, since it is what a planner expects. It repeated a camera's names and its four measures of time 27 times per hour. Counting a group's distinct cameras cost another 12 to 21 s. The wide row matches names once per day, and a planner needs one `UNPIVOT`. That first layout is in the history of `feed/hourly/`, and was not kept as an experiment.
+
+Tuning the wide layout changed little:
+
+| Change | Fleet's month | Camera's year |
+| --- | --- | --- |
+| 64-bit columns | 22.8 | 5.1 |
+| **32-bit columns** | 18.4 | 3.0 |
+| Row groups of 4,096 or 16,384, not 8,192 | 17.8, 17.3 | 3.2, 3.8 |
+| LZ4, for 10% more disk | 15.7 | 2.5 |
+| No compression | 19.4 | 2.6 |
+
+Sorting by camera alone halves a camera's year, and nearly doubles the fleet's scans. Wrong guesses: that `IN [list]` kept DuckDB from skipping row groups, and that its cache of footers would help. Neither change was measurable.
+
+## The open hour
+
+It costs as much as the other 720 together. Summing cameras in batches of 400 rather than 1,000 keeps their records in the cache, and gained about 20%.
+
+The benchmark first stored that hour compressed, which took 13 s. In its real form, a row per camera and minute, it took 32. A shorter path for small checksums gave 27. Reading rows directly, where no other thread needs the interpreter lock, gave 22. Taking cameras in the order of their rows gave 19, and nothing by itself.
+
+That much Python in the service would delay the edges' reports, so child processes do it. The first version gave each child some shards, files included. A district has few cameras but reads every file, so it got three processes whatever the machine. Now DuckDB's threads scan the files while the children sum the minutes.
+
+## Staying right
+
+- **A checksum in the name, verified by queries.** A camera's year would hash 25 GB with one file per day, so a day has 16 shards. A verification is trusted for 60 s while the file's change time stays. In the test, none of 60 bit flips changed an answer.
+- **No notification of late reports.** Each hour in a file's footer has its number of reports, and a query compares that with the database in its own snapshot. So no crash can leave an outdated file in use. Equal counts are not enough, because a copy from a peer can change an hour without raising its count; the footer also has the database's change number.
+- **Files are not only a cache.** Past the minutes' retention they are the only copy. So peers copy them, backups hold them, and `fleet publish` refuses to remove a service whose files have not been copied. One merge serves all of these: each hour comes from the source with the most reports.
+- **A wrong guess:** that a damaged file matters only after its minutes have expired. A service that had lost its database but kept its files answered with missing time, although its peer had the sums. Any damaged file now makes the client ask the other replicas.
+- **Means add exactly.** Each minute's occupancy is rounded to 1/1024 s, so the tests can require equal answers from files and minutes, not close ones.
+- **A silent camera must count as missing.** A bus without lines had no row on a day without reports, so its route's missing time was too low.
+- **Zones with half hours.** Quarter-hour columns would serve every zone, at four times the cost for all. A service instead divides its hours where its own zone's begin. Other such zones stay right while the minutes last, and are slow (bug 1160).
+
+## What stands in the way
+
+- **DuckDB decodes about 4.5 ns per value, selected or not.** The main scan took 5.2 core-seconds for the fleet and 4.9 for a seventh of it, and 3 to 8 in all 15 combinations of order, encoding and row group. A district's cameras are in every row group. So a district costs about as much as the fleet, some 100 times its limit, and only more cores shorten it.
+- The next step is either sums per district beside each file, which must be written again when labels change, or one packed value per camera and day, which would be read only for selected cameras. The second should be about ten times faster, but no Parquet reader could interpret it. Neither was built.
+- The open hour needs a compiled pass, or a version per minute so that most of it can be in a file too.
+- A command takes 0.7 s to start here, which is half of the aim for a camera's year.
