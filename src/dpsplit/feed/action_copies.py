@@ -16,7 +16,7 @@ from dpsplit.store.interface import Store
 from dpsplit.store.records import decode_record
 
 _POLL_INTERVAL_S = 1.0
-_PAUSE_FACTOR = 9  # during an import, the same entries are read again and again
+_PAUSE_FACTOR = 9  # after each page; a start reads the whole log, and an import its last minutes again and again
 # An entry's key has the time at which its request began, on any service. The next start copies an entry that is later.
 _MAX_COMMIT_DELAY_S = 300
 
@@ -39,12 +39,10 @@ class ActionCopies:
         while True:
             await asyncio.sleep(_POLL_INTERVAL_S)
             if (change_count := get_change_count()) != copied_count:
-                start_s = time.monotonic()
                 with contextlib.suppress(DpsplitError):  # the store or this disk has failed, which others report
                     await self._restore_lost_actions()
                     await self._save_new_actions()
                     copied_count = change_count
-                await asyncio.sleep(_PAUSE_FACTOR * (time.monotonic() - start_s))
 
     async def _restore_lost_actions(self) -> None:
         """At the service's start, the first read of the setups does this."""
@@ -62,12 +60,14 @@ class ActionCopies:
         start_key, is_last = build_time_key(max(0, self._thread.state.get_time_s() - _MAX_COMMIT_DELAY_S)), False
         self._after_key = min(self._after_key, start_key)  # the clock may have stepped back
         while not is_last:
+            page_start_s = time.monotonic()
             entries, is_last = await self._store.read_page(ACTION_PREFIX, self._after_key)
             partition = self._thread.state.partition
             rows = [(key, item.value) for key, item in entries.items() if _is_layout_action(key, item.value, partition)]
             if rows:
                 await self._save_rows(sorted(rows, key=lambda row: entries[row[0]].revision))
             self._after_key = next(reversed(entries), self._after_key)
+            await asyncio.sleep(_PAUSE_FACTOR * (time.monotonic() - page_start_s) * (not is_last))
         self._after_key = start_key
 
     async def _save_rows(self, rows: list[tuple[str, bytes]]) -> None:

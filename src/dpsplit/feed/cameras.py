@@ -258,7 +258,8 @@ class CameraTable:
                 is_unchanged = camera.state == "never_seen" and not camera.is_outdated
             if (
                 is_unchanged
-                and not (camera.flag_times_s or record.alert_times_s or camera.acknowledged_at_s or record.moved_at_s)
+                and not (camera.acknowledged_at_s or record.moved_at_s)
+                and (not (camera.flag_times_s or record.alert_times_s) or _has_lasting_flags(camera, now_s))
                 and not (account and (account.certificate_expires_at_s or max_expiry_s) < max_expiry_s)
             ):
                 continue  # nearly every camera
@@ -463,6 +464,16 @@ def _find_start_times(camera: Camera, now_s: float, *, is_resuming: bool) -> dic
 def _is_future(time_s: float, now_s: float) -> bool:
     """Return whether the clock has stepped back since `time_s`."""
     return time_s > now_s + LIVENESS_INTERVAL_S
+
+
+def _has_lasting_flags(camera: Camera, now_s: float) -> bool:
+    """Return whether the camera's alerts are exactly its flags, and none of them ends or has a future time."""
+    flag_times_s, alert_times_s = camera.flag_times_s, camera.record.alert_times_s
+    return (
+        flag_times_s.keys() == alert_times_s.keys()
+        and now_s - FLAG_HOLD_S < min(flag_times_s.values())
+        and max(*flag_times_s.values(), *alert_times_s.values()) <= now_s
+    )
 
 
 def _update_flags(camera: Camera, now_s: float) -> Iterable[AlertKind]:
