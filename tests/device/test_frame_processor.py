@@ -71,9 +71,9 @@ def test_any_output_of_the_network_gives_cells_and_boxes(monkeypatch, value, col
     assert encode_objects(processed.objects, layout=processed.model.spec.layout, sequence=1).shape == (MAX_CELL_COUNT,)
 
 
-def run_board(network_s, delays_s, shift_s=0.003):
+def run_board(network_s, delays_s, shift_s=0.003, has_one_core=False):
     """Return the share of the frames with the network, and the longest backlog, in the last 20 s of 40."""
-    schedule, pacer, free_at_s, rows = LiveSchedule(15), NetworkPacer(), 0, []
+    schedule, pacer, free_at_s, rows = LiveSchedule(15), NetworkPacer(has_one_core=has_one_core), 0, []
     arrivals_s = np.maximum.accumulate(np.arange(600) / 15 + delays_s)
     for index, arrived_at_s in enumerate(arrivals_s):
         schedule.add_idle_time(max(0, arrived_at_s - free_at_s))
@@ -90,6 +90,11 @@ def run_board(network_s, delays_s, shift_s=0.003):
 def test_slow_board_skips_the_network_and_keeps_up(network_s, expected_share):
     share, backlog_s = run_board(network_s, 0)
     assert share == pytest.approx(expected_share, abs=0.02) and backlog_s < max(network_s, 0.01)
+
+
+@pytest.mark.parametrize(("network_s", "expected_share"), [(0.035, 1), (0.05, 0.22)])
+def test_saturated_single_core_leaves_time_for_the_link(network_s, expected_share):
+    assert run_board(network_s, 0, shift_s=0.02, has_one_core=True)[0] == pytest.approx(expected_share, abs=0.02)
 
 
 @pytest.mark.parametrize("delay_s", [0.1, 0.5, 1.5])

@@ -11,7 +11,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from dpsplit.camera.time_axis import TimeAxis
-from dpsplit.camera.video_schedule import BacklogError, FramePlan, LiveSchedule, StartedSlot
+from dpsplit.camera.video_schedule import BacklogError, FramePlan, LiveSchedule, Slot, SlotAssignment, StartedSlot
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.device import mailbox as mailbox_module
 from dpsplit.device.link_messages import FrameDetected, SlotTiming, StartCalls, StartFile
@@ -455,3 +455,15 @@ def test_call_times_move_no_slot_unless_a_cell_passes_the_noise(response_time_s)
     expected_times_s = list_call_read_times_s(0.01)
     for work_s in (0.04, 0.3, 0.4, 1.5):
         assert_same_times(list_call_read_times_s(work_s), expected_times_s, slot_count=390)
+
+
+def test_wait_leaves_time_for_the_results_of_a_cores_other_cameras():
+    def choose_timing(cameras_per_core):
+        timing = LiveTiming(cameras_per_core)
+        timing.observe_responses([0.1] * 60)
+        return timing.observe_frame(SlotAssignment(Slot(0, 0), (), 0), 0.03), timing.reply_time_s
+
+    (single, single_timeout_s), (shared, shared_timeout_s) = choose_timing(1), choose_timing(4)
+    assert shared.wait_s == single.wait_s
+    assert single.max_wait_s - shared.max_wait_s == pytest.approx(0.0045)
+    assert shared_timeout_s - single_timeout_s == pytest.approx(0.0045)

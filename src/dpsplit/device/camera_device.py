@@ -18,6 +18,7 @@ import numpy as np
 
 from dpsplit.camera.video_schedule import SlotAssignment, StartedSlot
 from dpsplit.common.errors import DpsplitError, InvalidInputError
+from dpsplit.common.parallel import count_cores
 from dpsplit.common.tasks import run_concurrently, wait_with_timeout
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.graphs import load_graphs
@@ -103,7 +104,7 @@ class CameraDevice:
             selector = NetworkSelector(
                 large_time_s=self._work_s / 2, fps=camera.view.fps, cameras_per_core=camera.cameras_per_core
             )
-        self._processor = FrameProcessor(detector, log_prefix, selector)
+        self._processor = FrameProcessor(detector, log_prefix, selector, has_one_core=count_cores() == 1)
         self._model_work = ModelWork(self._processor, graphs, camera, lambda message: self._send_message(message))
         self._call_lead_s = min(max(_MIN_CALL_LEAD_S, self._work_s), _MAX_CALL_LEAD_S)
         self._hold_time_s = self._call_lead_s / 4 if camera.awaits_results else 0
@@ -121,7 +122,7 @@ class CameraDevice:
         self._link_error: DpsplitError | None = None
         self._has_asked_accountant = self._has_accountant = self._has_ended = False
         # Of a live source:
-        self._timing = LiveTiming()
+        self._timing = LiveTiming(camera.cameras_per_core)
         self.started_slot: StartedSlot | None = None  # the latest one; any thread may read it
         self._previous_frame_s = -math.inf
         # Of a file:

@@ -44,9 +44,17 @@ class FrameProcessor:
     network comes before that.
     """
 
-    def __init__(self, detector: CameraDetector, log_prefix: str = "", selector: NetworkSelector | None = None) -> None:
+    def __init__(
+        self,
+        detector: CameraDetector,
+        log_prefix: str = "",
+        selector: NetworkSelector | None = None,
+        *,
+        has_one_core: bool = False,
+    ) -> None:
         self.detector = detector
-        self._pacer = NetworkPacer()
+        self._has_one_core = has_one_core
+        self._pacer = NetworkPacer(has_one_core=has_one_core)
         self._selector = selector
         self._log_prefix = log_prefix
         self._models: collections.deque[tuple[int, Model]] = collections.deque()  # with their first slots' numbers
@@ -85,7 +93,7 @@ class FrameProcessor:
         is_admitted = frame.assignment is None or self._pacer.admit_frame(self._timestamp_s, frame.assignment.busy_s)
         if selector and not is_admitted:
             if selector.name == "large":
-                self._pacer = NetworkPacer()  # its debt was the large network's
+                self._pacer = NetworkPacer(has_one_core=self._has_one_core)  # its debt was the large network's
                 is_admitted = True
             selector.record_overload(self._timestamp_s)
         if selector and selector.name != network.preferred_name:

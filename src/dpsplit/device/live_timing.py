@@ -19,6 +19,8 @@ _COLD_FRAME_COUNT = 6  # a run's first frames wait for tables and caches, and ar
 _UNCOVERED_COUNT = 1  # of the window's frames that a timely wait could cover, this many may miss their slots
 _MARGIN_S = 0.001
 _REPLY_MARGIN_S = 0.004  # covers the link's steps of the wait
+# From a reply to its written result. The other cameras of a core can get their replies at the same time.
+_RESULT_TIME_S = 0.0015
 _RESPONSE_WINDOW_COUNT = 60
 _RESPONSE_FRACTION = 0.95  # of the recent replies, which the wait leaves time for
 # Behind a short round trip, the wait grows by half of the time that exceeds the first value, up to the second.
@@ -46,7 +48,8 @@ class LiveTiming:
     If many frames are later, the wait covers them too, since they would otherwise be missing from the counts.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, cameras_per_core: float = 1) -> None:
+        self._result_wait_s = _RESULT_TIME_S * (cameras_per_core - 1)
         self._delays_s: collections.deque[float] = collections.deque(maxlen=_WINDOW_COUNT)
         self._frame_count = 0
         self._planned_number = -1
@@ -103,7 +106,8 @@ class LiveTiming:
         if self._frame_count % _UPDATE_INTERVAL_COUNT != 1 and delay_s + _MARGIN_S <= self._wait_s:
             return
         response_times_s = sorted(self._response_times_s)
-        max_wait_s = REPLY_TIMEOUT_S - response_times_s[int(_RESPONSE_FRACTION * len(response_times_s))]
+        response_time_s = response_times_s[int(_RESPONSE_FRACTION * len(response_times_s))]
+        max_wait_s = REPLY_TIMEOUT_S - response_time_s - self._result_wait_s
         self._max_wait_s = max_wait_s
         delays_s = list(self._delays_s)
         recent_delays_s = delays_s[-_RECENT_COUNT:]
