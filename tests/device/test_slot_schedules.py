@@ -10,8 +10,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from dpsplit.camera.slot_plan import Slot
 from dpsplit.camera.time_axis import TimeAxis
-from dpsplit.camera.video_schedule import BacklogError, FramePlan, LiveSchedule, Slot, SlotAssignment, StartedSlot
+from dpsplit.camera.video_schedule import BacklogError, FramePlan, LiveSchedule, SlotAssignment, StartedSlot
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.device import mailbox as mailbox_module
 from dpsplit.device.link_messages import FrameDetected, SlotTiming, StartCalls, StartFile

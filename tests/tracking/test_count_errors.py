@@ -74,9 +74,12 @@ def test_people_who_keep_overlapping_are_flagged(offset, box_options, is_expecte
 def test_people_who_pass_parked_vans_are_counted_without_a_flag():
     vans = [build_trajectory((0, x, 85), (60, x, 85), class_index=2, size=(48, 32)) for x in (55, 128, 200)]
     people = [build_trajectory((start_s, 20, 90), (start_s + 6, 230, 90)) for start_s in range(0, 54, 6)]
-    counts, is_flagged = count_session(observe_trajectories([*vans, *people], 60))
-    assert len(counts.crossings) == 9
-    assert is_flagged[20 * FPS :].mean() < 0.1
+    observations = observe_trajectories([*vans, *people], 60)
+    sessions = [count_session(observations) for _ in range(20)]
+    # The middle van stands on the line, and its new track crosses it in about one session of 500.
+    assert sum(len(counts.crossings) != 9 for counts, _ in sessions) <= 1
+    assert all((counts.crossings["class_index"] == 0).sum() == 9 for counts, _ in sessions)
+    assert all(is_flagged[20 * FPS :].mean() < 0.1 for _, is_flagged in sessions)
 
 
 def count_doubled_companions(session_count):
