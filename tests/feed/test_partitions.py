@@ -10,7 +10,9 @@ import pytest
 
 from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.configuration.deployment import load_configuration
+from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput
 from dpsplit.edge.reporting.layout_copy import LayoutCopy, LayoutSubscription
+from dpsplit.edge.reporting.liveness_queue import LivenessQueue
 from dpsplit.edge.reporting.report_log import ReportLog
 from dpsplit.edge.reporting.report_outbox import ReportOutbox
 from dpsplit.feed import camera_setups, count_copies, database, layout_supply, snapshots
@@ -21,12 +23,13 @@ from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.control_room_messages import ChangeRequest, CountsRequest
 from dpsplit.protocol.count_messages import HourRequest, NumberedReport, ReadReportsRequest, decompress_report
+from dpsplit.protocol.feed_messages import FramePart
 from dpsplit.protocol.partitions import ALL_CAMERAS, Partition, find_missing_partition, hash_device, select_outermost
 from dpsplit.protocol.report_partitions import select_partition
 from dpsplit.store.interface import Entry
 from tests.feed.test_state import START_MINUTE, Edge, open_service
 from tests.support.control_room import ControlRoom
-from tests.support.feed import LAYOUT
+from tests.support.feed import LAYOUT, WALK, ScriptedWorker
 
 HALVES = Partition(0, 2), Partition(1, 2)
 DEVICE_IDS = [f"camera-{index}" for index in range(12)]
@@ -172,6 +175,20 @@ def test_an_edge_gets_only_changed_layouts_and_in_a_large_fleet_only_its_own(mon
     restarted_supply = layout_supply.LayoutSupply(ALL_CAMERAS)
     restarted_supply.update_layouts(layouts | changes | {"new": b"second"})
     assert transfer_layouts(restarted_supply, copy, subscription) == {"new"}
+
+
+def test_a_watched_camera_s_frames_reach_only_its_partition():
+    worker = ScriptedWorker(DEVICE_IDS)
+    worker.feed.run_command(command := FeedCommand(0.0, watched_device_ids=DEVICE_IDS), {})
+    worker.add_frames(WALK)
+    output = decode_message(worker.feed.run_command(command, {}), FeedOutput)
+    for partition in HALVES:
+        queue = LivenessQueue(partition=partition)
+        queue.add_frame_parts(output.frame_parts)
+        parts = [decode_message(content, FramePart) for content in queue.take_frame_parts()]
+        frame_ids = {frame.device_id for part in parts for frame in part.frames}
+        picture_ids = {device_id for part in parts for device_id in part.pictures}
+        assert frame_ids == picture_ids == set(filter(partition.has_device, DEVICE_IDS))
 
 
 class MemoryStore:

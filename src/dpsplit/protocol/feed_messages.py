@@ -59,10 +59,17 @@ class ReleasePicture(Struct):
 
 
 class FramePart(Struct):
-    """Frames of watched cameras. A part is small, so that an edge can drop the oldest ones for a slow service."""
+    """Frames of one watched camera. A part is small, so that an edge can drop the oldest ones for a slow service."""
 
     frames: list[TrackedFrame] = []
     pictures: dict[str, ReleasePicture] = {}
+    device_id: str = ""
+
+
+class FramePartHeader(Struct):
+    """Decodes only what routes a FramePart to its partition."""
+
+    device_id: str
 
 
 class StreamLiveness(Struct, array_like=True, gc=False):

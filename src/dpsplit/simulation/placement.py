@@ -93,10 +93,11 @@ def build_cluster_table(scenario: Scenario, placement: Placement) -> dict[str, A
     if cluster.store == "etcd" and any(f.role is Role.STORE and f.action is Action.PARTITION for f in scenario.faults):
         for member in table["store"]["members"]:
             member["peer_listen_port"] = 0
-    partition_count = cluster.feed_partition_count
+    # A partition's replicas are consecutive, so they go to different hosts.
+    partition_count = scenario.count_feed_partitions()
     table["feed_services"] = [
-        build_feed_service_table(f"feed-{index}", f"{index % partition_count}/{partition_count}")
-        for index in range(cluster.count_servers(Role.FEED))
+        build_feed_service_table(f"feed-{index}", f"{index // cluster.feed_service_count}/{partition_count}")
+        for index in range(scenario.count_servers(Role.FEED))
     ]
     _assign_addresses(table, placement)
     return table | {

@@ -60,7 +60,7 @@ def _draw_fault(scenario: Scenario, action: Action, generator: random.Random) ->
     elif role in (Role.STORE, Role.COORDINATOR) and generator.random() < _LEADER_PROBABILITY:
         fault["index"] = LEADER
     else:
-        fault["index"] = generator.randrange(scenario.cluster.count_servers(role))
+        fault["index"] = generator.randrange(scenario.count_servers(role))
     if action is Action.CLOCK_SKEW:
         fault["offset_s"] = generator.choice(_CLOCK_OFFSETS_S)
     if action is Action.SLOW_LINK:

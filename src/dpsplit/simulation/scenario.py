@@ -20,6 +20,8 @@ from dpsplit.simulation.trace import load_trace
 
 LEADER = "leader"
 SIMULATED_ROLES = (*SERVER_ROLES, Role.DEVICE)
+_FEED_PARTITION_DEVICE_COUNT = 12_500  # simulated streets are busy, and 128 cameras are watched and queried
+_MAX_FEED_PARTITION_COUNT = 16
 MAX_DEVICE_COUNT = 1_000_000
 # The events of each role at which a fault can start.
 TRIGGER_EVENTS: dict[Role, tuple[str, ...]] = {
@@ -159,7 +161,7 @@ class ClusterSettings(Settings):
     edge_worker_count: Integer | None = Field(default=None, ge=1, le=64)  # default: from load and core count
     accountant_count: Integer = Field(default=1, ge=1, le=64)
     feed_service_count: Integer = Field(default=1, ge=1, le=8)  # per partition
-    feed_partition_count: Literal[1, 2, 4, 8, 16] = 1
+    feed_partition_count: Literal[1, 2, 4, 8, 16] | None = None  # default: from the number of devices
     store: Annotated[Literal["sqlite", "etcd"], Keyword] = "sqlite"
     round_interval_s: Number = Field(default=600, ge=5)
 
@@ -170,7 +172,7 @@ class ClusterSettings(Settings):
             Role.ACCOUNTANT: self.accountant_count,
             Role.COORDINATOR: 2 if is_replicated else 1,
             Role.EDGE: self.edge_count,
-            Role.FEED: self.feed_service_count * self.feed_partition_count,
+            Role.FEED: self.feed_service_count,
         }.get(role, 1)
 
 
@@ -243,6 +245,13 @@ class Scenario(Settings):
                 )
         return self
 
+    def count_feed_partitions(self) -> int:
+        needed_count = 1 << ((self.fleet.device_count - 1) // _FEED_PARTITION_DEVICE_COUNT).bit_length()
+        return self.cluster.feed_partition_count or min(needed_count, _MAX_FEED_PARTITION_COUNT)
+
+    def count_servers(self, role: Role) -> int:
+        return self.cluster.count_servers(role) * (self.count_feed_partitions() if role is Role.FEED else 1)
+
     def compute_district_sizes(self) -> list[int]:
         """Apportion the devices by largest remainder, so that no district is larger than an earlier one."""
         weights = [(index + 1) ** -self.fleet.district_skew for index in range(self.cluster.edge_count)]
@@ -262,7 +271,7 @@ class Scenario(Settings):
             if round(fault.fraction * (size := district_sizes[fault.district])) == 0:
                 return f"fraction = {fault.fraction:g}: selects none of the {size} devices of district {fault.district}"
             return None
-        server_count = self.cluster.count_servers(fault.role)
+        server_count = self.count_servers(fault.role)
         if isinstance(fault.index, int) and fault.index >= server_count:
             return f"index = {fault.index}: must be below {server_count}, the number of {fault.role} servers"
         if fault.index == LEADER and server_count > 1 and fault.role not in (Role.STORE, Role.COORDINATOR):

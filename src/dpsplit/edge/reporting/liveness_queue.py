@@ -5,7 +5,8 @@ import itertools
 import time
 from collections.abc import Callable, Iterable
 
-from dpsplit.protocol.feed_messages import MAX_REPORT_BYTES, StreamLiveness
+from dpsplit.protocol.codec import decode_message
+from dpsplit.protocol.feed_messages import MAX_REPORT_BYTES, FramePartHeader, StreamLiveness
 from dpsplit.protocol.partitions import ALL_CAMERAS, Partition
 
 _MAX_FRAME_BYTES = MAX_REPORT_BYTES // 2  # 256 watched cameras on busy streets give about 2 MB per report
@@ -55,8 +56,12 @@ class LivenessQueue:
                 self._streams[stream.device_id] = stream
 
     def add_frame_parts(self, parts: Iterable[bytes]) -> None:
-        """A service gets the frames that another one watches too, since their readers may fail over to it."""
+        """A service gets the frames that another replica watches too, since their readers may fail over to it."""
         for part in parts:
+            if self._partition != ALL_CAMERAS and not self._partition.has_device(
+                decode_message(part, FramePartHeader).device_id
+            ):
+                continue
             self._frame_parts.append((self._get_monotonic_time_s(), part))
             self._frame_bytes += len(part)
         self._expire_frame_parts()

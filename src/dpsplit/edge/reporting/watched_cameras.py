@@ -67,10 +67,15 @@ class WatchedCameras:
 
     def take_parts(self) -> list[bytes]:
         self.convert_rows()
-        starts = range(0, len(self._frames), _PART_FRAME_COUNT)
-        parts = [FramePart(self._frames[start : start + _PART_FRAME_COUNT]) for start in starts]
-        if self._pictures:
-            parts.append(FramePart(pictures=self._pictures))
+        device_frames: dict[str, list[TrackedFrame]] = {}
+        for frame in self._frames:
+            device_frames.setdefault(frame.device_id, []).append(frame)
+        parts = [
+            FramePart(frames[start : start + _PART_FRAME_COUNT], device_id=device_id)
+            for device_id, frames in device_frames.items()
+            for start in range(0, len(frames), _PART_FRAME_COUNT)
+        ]
+        parts += [FramePart([], {device_id: picture}, device_id) for device_id, picture in self._pictures.items()]
         self._frames, self._pictures = [], {}
         return list(map(encode_message, parts))
 
