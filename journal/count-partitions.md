@@ -1,0 +1,87 @@
+# Partitions of the counts, and what a feed service's time goes to
+
+## Problem
+
+In the full fleet both feed services ran at 1.2 cores and refused 4,133 queries, while their benchmark showed 0.6 cores. One process could not hold
+400,000 cameras, a changed line took 20 s to reach an edge there, and a lost disk took hours. [count-storage.md](count-storage.md) says why no other
+database replaced ours. Unless stated, figures are single runs on three shared AMD EPYC cores, at load averages of 20 to 90.
+
+## The limit
+
+40,000 cameras give about 60,000 records a second, 1.8 MB. Decompressing, copying, checksumming and sorting that once takes under 0.1 cores. A call
+between two Python processes takes about 0.3 ms on each side. A closed hour has 35 MB, which a disk copies in 0.1 s; verifying zlib's checksums takes
+1.25 to 1.5 s of one core.
+
+## Where the time went
+
+We first made the benchmark's cameras change their session every minute, since we blamed the claims. That guess was mostly wrong for a short run.
+With 24,000 crossings/s the released design took 0.71 cores, and p99 was 3.1 s.
+
+| Cause | Before | Change | After |
+| --- | --- | --- | --- |
+| One search of the cameras a second built every camera's attributes | 0.25 cores, in stalls of 0.23 s | Compare only the attributes that a word can match | 0.02 cores |
+| Claims. Each new session scanned its camera's earlier ones, which stayed in memory for two days. | 0.03 cores in the first minutes; 115 million claims after two days | Twelve slots per camera, and compressed rows on disk that only a late report reads | 0.02 cores at 7,000 crossings/s. Memory is bounded; the disk still has about 15 bytes per session with a crossing, by estimate. |
+| The pass over all alerts | 0.07 cores; 0.24 for 50,000 cameras that were never seen | Skip cameras whose state cannot have changed | 0.025 cores |
+| A new session saved its camera's row at once | 22 MB/s in all | Save routine changes in the order of the names | 9 MB/s in all at 7,000 crossings/s, where the release had 12 without session changes |
+| 128 simultaneous queries, as a simulation sends. Each read its shard's pending records. | Refusals, which the old benchmark never caused | Waiting queries share one snapshot | None of 896 refused, with p99 at 1.9 s, on idle cores |
+| Each camera that an edge receives reports the end of six flags, and each end decoded the camera | A stall of 1.4 s, 30 s after the edges' start | Decode once, and only for cameras with an alert | p99 of 1.8 to 2.0 s |
+
+Together: 0.37 cores at 7,000 crossings/s. The release had 0.49 to 0.62 there, without session changes. **That did not fix the full fleet.** Its next
+run, with all of these but the skipping of flagged cameras, still had 1.15 cores per service and 2,137 refusals. Its hosts are slower, it has 24,400
+crossings/s, and it watches 128 cameras, which the benchmark does not. We have no profile of it. A large scenario now gets four partitions.
+
+## Partitions
+
+| Option | Verdict |
+| --- | --- |
+| One port, with a front process that splits reports among workers | The front decompresses everything, about 0.3 cores at 400,000 by estimate, and moving a worker to another host needs a second mechanism. Not built. |
+| A fixed 16 or 256 partitions in every deployment | Each partition polls each edge, so the smallest deployment would pay for all. Not built. |
+| A log per partition on each edge | One `fsync` each, and a split would need the old log drained first. Not built. |
+| **One service is one process with one partition, and the edge selects its part of each report** | Chosen |
+
+A part keeps its report's run and number, and one empty stream for each hour that only other cameras have. Coverage is therefore equal in all
+partitions, and any service whose partition contains another's is its peer. A move, a split and a lost disk are then one case, which already had
+tests. Clients and edges use only the outermost partitions, so removing the old service is the switch. The first reports that a part has stored and its
+predecessor has not published become transfers.
+
+Joining partitions would need a copy from several peers at once, and is refused.
+
+## Lines
+
+A service read all setups after any change, and an edge compared 256 buckets of the whole fleet. Now each change key holds its last changes, and an
+edge states a checksum per camera.
+
+- Sending an edge only its own cameras loses something: a camera that is new to an edge is not counted while no service answers. So fleets of up to
+  50,000 still copy all, as every size that worked before did.
+- The first version stated 40,000 checksums in one report. 24 edges then cost a starting service 5 s, timed out and repeated. The limit is 5,000.
+- With 64 keys shared by all partitions, an import of 400,000 had not ended when the run was stopped after 500 s, set-up included. Every service read all
+  accounts, and all setups whenever any partition overran the history. With keys per partition, used in turn, and filtered accounts, it takes 79 s.
+
+## Lost disks and backups
+
+Copying closed hours unchanged was not enough: an empty service also read 24 hours of reports from the edges, oldest first, at eight times real time.
+It now starts from one snapshot of a peer, with the runs' numbers and claims, so later reports add exactly. A first version gave a snapshot to any empty
+database, and lost MQTT events that an edge had granted to that disk before its rollback. It also lacked the relay, and the last hour of an absent
+edge.
+
+| 40,000 cameras | One verifying thread | Two |
+| --- | --- | --- |
+| Snapshot, per hour | 1.9 and 2.3 s | 1.8 s |
+| Older hours, each | 2.7 s | 2.4 and 2.6 s; 2.0 on idle cores |
+| Backup of 24 hours with a base | 63 s | 58 s |
+
+A checksum of the compressed row would remove three quarters of the source's time, but needs a new format. The snapshot is atomic, so the service
+refuses for its 41 s, and only older hours come newest first. Answering earlier would leave hours that the edges still have to a single peer.
+
+## 400,000 cameras: what stands in the way
+
+One run on 32 idle cores, with 240 edges and eight partitions, stored 4,077,825 crossings without an error. It took 8.4 cores, and a crossing took
+4.3 s at the median and 10.9 s at p99, against 2. **The goal is missed.**
+
+- The machine was saturated: the synthetic edges took 17.8 cores, and the store and the accountant 0.85 each. The 45 s began 23 s after the services'
+  start, while they still read the accounts and the log of lines. The second is now paced, and was not measured again.
+- Each service calls each edge. It was 9 calls a second per pair, and is about 4 since an edge says when its next report is due: 1,000 per service.
+- A report costs about 0.7 ms whatever its size, which is 0.17 cores for 240 edges.
+
+The next step is one call per edge and host, which carries reports and liveness for all of that host's partitions, and one pass of NumPy per commit in
+place of one per report. Then measure with the edges on other machines.
