@@ -48,6 +48,30 @@ My second guess was that a fixed order would confine the misses to the last came
 
 Keeping the frame history's file open saved 0.08 ms per frame, which did not pay for its code.
 
+## A second pass: the replies
+
+The order got its trial on an EPYC host, as a plain semaphore with one permit per core. These are the shares on time in phase, in three runs of 20 s each.
+
+| Variant | a905d724 | With the later slot rules and the link's padding |
+| --- | --- | --- |
+| All threads at once | 88% to 95% in six runs | 86%, 88%, 88% |
+| `SCHED_BATCH` for the cameras' threads | 96%, 86%, 91% | 90%, 87%, 91% |
+| A semaphore | 94%, 90%, 89% | 97%, 89%, 93% |
+| A late frame's network runs after its release | | 82%, 85%, 82% |
+
+Further variants ran once each, for 15 s on a busy Xeon.
+
+| Variant | On time | Missed their slots | Timed out | Ready at p99, ms |
+| --- | --- | --- | --- | --- |
+| All threads at once | 91.5% | 1 | 152 | 36 |
+| A fixed order, with steps of 2.5 ms; of 8 ms | 92.9%; 75% | 53; 101 | 74; 346 | 52; 52 |
+| The order of arrival, and a switch interval of 0.1 ms | 91.4% | 1 | 152 | 45 |
+| That interval alone | 89.8% | 71 | 105 | 54 |
+| **All at once, and 1.5 ms per other camera of the core allowed for results** | **98.1%** | 25 | 9 | 41 |
+| The same in the order of arrival | 91.2% | 117 | 41 | 51 |
+
+**The frames were not late: their timers were early.** The link measures a reply's time, and a frame's timer left 4 ms after that. Eight results that arrive together take about 6 ms, so the timer cut off a twelfth of them. The same allowance now also lowers the longest wait. A queue spreads the medians, but each camera's wait covers its worst frame, and the worst gets worse. It is in `experiments/core_queue/core_queue.patch`.
+
 ## What stands in the way
 
-In phase, the median result takes 136 ms, so the waits are at their limit, and most misses are replies that come a few milliseconds late. Behind 90 ms those replies arrive two periods after their capture, in the middle of another eight frames' work. Of the 5.5 ms per frame, only 2.5 are decoding and the network. In a profile on a busier host, the event loop took 1.5 of 8.2 ms, the output 0.7, the digests and their history 0.8, and receiving and depacketizing 0.7. Most of that holds the interpreter lock, so the second core helps little. The next steps are a process per core, or results that are built outside the cameras' process.
+In phase, the median result takes 138 ms, so the waits are at their limit. Eight keyframes that coincide take over 40 ms on two cores. Behind 90 ms the replies arrive two periods after their capture, in the middle of another eight frames' work. Of the 5.5 ms per frame, only 2.5 are decoding and the network. In a profile on a busier host, the event loop took 1.5 of 8.2 ms, the output 0.7, the digests and their history 0.8, and receiving and depacketizing 0.7. Most of that holds the interpreter lock, so the second core helps little. The next steps are a process per core, or results that are built outside the cameras' process.

@@ -101,6 +101,59 @@ On the idle host, the new code ran beside five other devices on other cores, and
 
 The guess was that the pacer is the cause, since it counts only the reader's thread, and on a busy host forced skipping had raised 56% to 98.6%. The table shows that skipping helps, but cannot suffice: a device that skips still needs nearly its whole quota, including the cost of the benchmark's stop signals. A lower budget after late cells (`experiments/pixel_path/late_frames_pacer.patch`) never skipped a frame at 0.17 of a busy core.
 
+## A second pass
+
+Timers inside `serve device` gave these microseconds per frame, with the small network on a busy Xeon. The timers add a few percent.
+
+| Part | CPU time |
+| --- | --- |
+| Decoding; the network | 1,350; 1,640 |
+| Other pixel work | 1,780 |
+| Receiving, depacketizing, digests and the schedule | 1,200 |
+| The event loop: three wake-ups, pickles and the result | 1,040 |
+| The output's thread | 510 |
+| The link process | 1,670 |
+
+Hot, the three large kernels take 90, 55 and 85 microseconds, and their inner loops are vectorized or at the gather's 17 instructions per pixel. In a frame they take two to three times as long. So the limit of the pixel path is 0.25 ms with warm caches, and about 0.6 without. **Two thirds of the cost beside decoding and the network are not pixel work.**
+
+| Change | Before | After |
+| --- | --- | --- |
+| Stillness compares columns of fields, which vectorizes | 110 | 29 |
+| The drift advances every 0.4 s | 40 | 8 |
+| A table of sizes, and one pass over the codes | 56 | 44 |
+| No context manager around the network, and precomputed rows | 54 | 42 |
+| One draw and one kernel for the emitted objects; a result's boxes without generators and dictionaries | Not timed alone | |
+| A constant plane count in `stack_rows`, and a constant step in the output's copy | 92 | 90; not kept |
+
+On an idle EPYC with 32 busy cores, alternating, a905d724 took 4.36, 4.35 and 4.14 ms beside decoding and the small network, and 2430667f with the other changes of that hour 4.10, 4.02 and 4.31. With the large network, the figures are 4.9, 4.8, 5.2 and 5.6, 4.1, 4.0. That is within the runs' spread, and the aim of 4 is still missed.
+
+## A tenth of a core behind 60 ms
+
+**The limit.** A quota of 1 ms in 10 stretches each millisecond to ten. The deadline leaves 85 ms, so 8.5 ms of CPU time from a frame's first byte to its result, including the previous frame's reply. A keyframe of this stream takes about 7.5 ms to decode on the Xeon, by the difference of the mean and the median. So one frame in 30 is late whatever we do, and with it the two or three that queue behind it. **99% is out of reach with this stream.** A frame without the network still costs 5.4 ms of the 6.7.
+
+The benchmark's stop signals woke every thread of the device, and charged it for that. It now occupies the core with a real-time process instead. These are the offloaded shares in three runs of 25 s on the EPYC.
+
+| Variant | 0.1 of a core | 0.14 |
+| --- | --- | --- |
+| a905d724 | 0%, 0%, 0% | 68% to 96% in nine runs |
+| The later slot rules, with the same pacer | | 64%, 68%, 73% |
+| The network runs after its frame's shifted release, and a saturated board is at most 0.6 busy | | 74%, 92%, 73% |
+| The same with 0.4 | 12%, 44%, 69% | 89%, 90%, 90% |
+
+My guess was that deferring the network mattered, since it shortens the work before a release. But it adds a shift, and the quota limits the sum. Side by side on the Xeon, at 0.13 of a core and 0.4 busy, 46% were on time with it and 61% without, in one run each. With eight cameras it lost 4 points. It is in `experiments/pixel_path/deferred_network.patch`. The product has only the lower fraction, and only on a single core: elsewhere the link has a core of its own.
+
+## The simulator's full devices
+
+`three_failures.toml` has 78 processes and 390 frames/s per core, and its servers need about 0.3 ms per frame. That leaves 2.2 ms, without rounds. By the product's rules, such a device takes the small network on one frame in 8.
+
+| Run, 25 s without faults or rounds | ms per frame | Offloaded | Tracks' mAP50 |
+| --- | --- | --- | --- |
+| 150 devices on three Xeon cores, one run | 2.7 | 93% | 0.28 |
+| 310 on four EPYC cores, a905d724 | 3.5, 2.5, 2.6 | 50%, 74%, 68% | 0.15 to 0.19 |
+| The same after the second pass, with the deferred network | 3.1, 2.7, 2.8 | 60%, 72%, 68% | 0.10 to 0.16 |
+
+The goal is missed by a quarter of the CPU time, before any round. Each frame wakes a process whose caches are empty, and a real link process alone takes 1.3 ms that way. A device could get there only with several devices per process, which the scenario does not ask for. It would also test little: at 5 frames/s, one detection in 1.6 s hardly gives tracks. The whole scenario was not run.
+
 ## What stands in the way
 
 By `perf`, the kernels are 7% of a device's CPU time with the small network, and the interpreter 45%. A sample of the Python stacks is flat: no function outside the detector has more than a few percent. The cost is the first touch of each function's code and objects after a sleep, at about 240 ns per cache miss on this host. In the pixel path, about 15 calls of kernels and their wrappers remain. One kernel from the network's codes to the objects could save an estimated 0.2 ms, but the audit needs the distribution in between.
