@@ -124,6 +124,16 @@ def remove_service(room, name):
     path.write_text(tomli_w.dumps(table))
 
 
+async def publish_removal(room):
+    """Return False if the command asks to be repeated, because a replica was not current at that moment."""
+    try:
+        return bool(await room.run_command("fleet", "publish", "--yes"))
+    except AssertionError as error:
+        if "repeat this" not in str(error):
+            raise
+        return False
+
+
 async def has_service_names(room, expected_names):
     await poll_servers(room.monitor, room.configuration.accountants)
     return {item.name for item in room.monitor.fleet.get_endpoints(Role.FEED)} == expected_names
@@ -174,14 +184,14 @@ async def test_every_answer_is_right_while_a_service_is_split_and_its_parts_fail
         await room.start_server(name="a-0-of-2")
         await count_walk()
         remove_service(room, "feed")
-        assert "partition 1/2 has all counts" in await room.run_command("fleet", "publish", "--yes", expected_status=1)
+        assert "has all counts of feed yet" in await room.run_command("fleet", "publish", "--yes", expected_status=1)
         await asyncio.gather(*(room.start_server(name=name) for name in names[1:]))
         services = load_configuration(tmp_path).feed_services
         for service in services:
             await poll_until(lambda service=service: fetch_service_totals(room, service))
         ledger.add_walk(first, first_ids)
         await ledger.wait_for_counts(first_ids)
-        await room.run_command("fleet", "publish", "--yes")
+        await poll_until(lambda: publish_removal(room))
         await poll_until(lambda: has_service_names(room, set(names)))
         await count_walk()
         await replace_disk(room, "feed")
