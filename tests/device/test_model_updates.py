@@ -40,7 +40,7 @@ async def test_held_version_is_not_requested_after_a_move_to_an_edge_that_lags(u
     assert await requested_versions.get() == 3
 
 
-@pytest.mark.parametrize(("interval_s", "expected_spread_s"), [(10, 1), (600, 60), (3600, 60)])
+@pytest.mark.parametrize(("interval_s", "expected_spread_s"), [(10, 1), (100, 10), (600, 20), (3600, 20)])
 async def test_downloads_are_spread_over_a_tenth_of_a_round(monkeypatch, interval_s, expected_spread_s):
     spreads_s = asyncio.Queue()
     monkeypatch.setattr(models.random, "uniform", lambda _, spread_s: spreads_s.put_nowait(spread_s) or spread_s)
