@@ -13,6 +13,7 @@ A model that wrote none of this code read it at d11dc39c. Each finding in the fi
 | Archive | A sweep had a client's timeout of 0.7 s, so a slow disk never archived. The tests had set it to 30 s. | Fixed |
 | Link | The periodic poll decoded frames' messages, whose size follows their objects, even when a release was due. | It skips its read within 1 ms of a slot and until the release has left. The timing audit was not run again. |
 | Link | The slot of a model change is a fixed number after the model's check, but the check runs at low priority beside the detector, and is polled every 0.5 s. Checks of 0.4 and 0.6 s change the model 0.5 s apart, and the headers show it. 2e39289c has the same code, and did not list it. | Bug 1180 |
+| Tests | `test_frames_outlast_failed_liveness_reports` failed with a cold Numba cache, since its first frame compiled the kernels in the event loop. | Every scripted edge now compiles them before it starts. |
 | Broker | A revoked reader's persistent session stays in its shared subscription. The group's other reader got 5 of 10 crossings. The revoked key reads nothing. | Bug 1181 |
 
 Bug 1180 is one coarse value per version. Looking at the check only after a fixed time, such as 10 s, would close it for most boards, but delays every new version. Bug 1181 needs the proxy to record which key has named which session, and to end those sessions.
@@ -32,6 +33,7 @@ These hold as the proof states them:
 - **The sampler.** The table's recurrence and its bisection give the Poisson distribution. A negative or too large entry sorts behind the sentinel, and duplicates are removed. `statuses` and `reports_miss` read only S.
 - **The flat objects.** The bucket takes its minimum before it stores a count, and a grant's total is bounded by 2⁶³ − 1 on the wire, so neither wraps. The controller cannot exceed `max_cost`.
 - **The schedules.** The measured timing reaches only `choose_request`, which changes no state, and a request is inside the clip. A miss changes no cost or header. A link that has slots ignores an anchor.
+- **Headers and uploads.** Each header field comes from the slot, the budget, the model or the replies. The trainer counts slots and not frames, and sends a zero update at the same time if its computation is late.
 
 100,000 draws per level without cells, and as many with ten, on the packaged grid of 37,337 cells:
 
@@ -69,8 +71,8 @@ There are two limits:
 | Edge scheduling | The saturated case no longer requires 20 served releases of the backlog. The unsaturated one requires all 60. |
 | Clocks and votes | The mechanism is gone, and the changelog says that dates are flagged instead of corrected. |
 | Broker sessions | The mechanisms are gone. The changelog lacked the expiry of sessions. |
-| Layouts | The new test does not assert that a transfer takes several bounded steps, or that a removed layout goes. |
-| Backlog queries, the decoder, the page, the feed's stubs, bug 123 | As strict |
+| Layouts | The new test did not assert that a response is bounded, which `test_layout_supply.py` now does. It does not assert that a removed layout goes. |
+| Backlog queries, the decoder, the page, the feed's stubs, subnormals, bug 123 | As strict |
 | Shared socket and slot schedule | Each of the four properties has a test in `test_compiled_links.py`. |
 | The canary filter | 073e3b6c lowered a count from 256 to 192 without listing it. It only guards against an empty sample, was 96 before, and the property is unchanged. |
 
@@ -82,7 +84,7 @@ The broker registers a connection before it checks the key, so no revocation fal
 
 ## Not reviewed
 
-- The headers in `edge_session.py`, the sessions' moves, the trainer's timing, and the RTSP client.
-- The compiler and the compiled sampler in `simulation/precomputed.py`.
-- The replacements in `test_subnormals.py` and for `ReadReportsRequest`. The clock tests were compared by name, and only two by their assertions.
+- The sessions' moves, and the RTSP client.
+- `simulation/compiler.py`. The compiled devices call the shipped `sample_cells` through it.
+- Most callers of `ReadReportsRequest`. The clock and broker tests were compared by name, and only a few by their assertions.
 - The archive under a loss of power.

@@ -12,14 +12,13 @@ from playwright.async_api import expect
 
 from dpsplit.accountant.ledger import BudgetPlan
 from dpsplit.clients.feed_client import call_feed_service
-from dpsplit.edge.reporting.exchange import FeedCommand
 from dpsplit.launcher.roles import SERVER_ROLES
 from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.protocol import control_room_messages as messages
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from tests.support.browser import PHONE_VIEWPORT, list_overflowing_elements, open_page, requires_chromium
-from tests.support.control_room import poll_until, run_in_background
+from tests.support.control_room import compile_worker_kernels, poll_until, run_in_background
 from tests.support.deployment import wait_until
 from tests.support.feed import LAYOUT, SPEC, WALK, ScriptedWorker, build_boxes
 from tests.support.page import get_part, repeat_frames, serve_page, sign_in
@@ -113,10 +112,7 @@ async def test_an_operator_draws_a_line_on_a_phone_and_exports_its_counts(tmp_pa
 @requires_chromium
 async def test_refreshes_keep_the_order_the_selection_and_the_colours(tmp_path):
     names = [f"bus-{index:02}" for index in range(52)]
-    # A first frame compiles the worker's kernels, which would block the page's server beyond the browser's timeout.
-    warm_worker = ScriptedWorker()
-    warm_worker.add_frames(WALK)
-    await warm_worker.exchange(FeedCommand(0))
+    compile_worker_kernels()
     worker = ScriptedWorker(["bus-03"])
     async with serve_page(tmp_path) as (room, url), open_page(f"{url}#/cameras") as page:
         await sign_in(room, page)

@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import functools
 import time
 
 import aiohttp
 
 from dpsplit.clients.feed_client import call_feed_service
 from dpsplit.edge.reporting.edge_feed import EdgeFeed
+from dpsplit.edge.reporting.exchange import FeedCommand
 from dpsplit.feed.camera_setups import list_actions
 from dpsplit.launcher.feed_setup import build_feed_service_table
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
@@ -23,9 +25,19 @@ from dpsplit.transport.rpc_server import serve_methods
 from dpsplit.transport.runtime import Runtime
 from tests.support.command import run_command_async
 from tests.support.deployment import wait_until
-from tests.support.feed import LAYOUT, ScriptedWorker
+from tests.support.feed import LAYOUT, WALK, ScriptedWorker
+from tests.support.noise import seed_noise
 
 DEFAULT_ROLES = (Role.STORE, Role.ACCOUNTANT, Role.FEED)
+
+
+@functools.cache
+def compile_worker_kernels():
+    """With a cold cache, a worker's first frame blocks the event loop for longer than the servers' timeouts."""
+    worker = ScriptedWorker()
+    with seed_noise("compilation"):  # so that the test's noise does not depend on the order of the tests
+        worker.add_frames(WALK)
+    worker.feed.run_command(FeedCommand(0), [])
 
 
 async def poll_until(fetch_value, predicate=bool, timeout_s=90):
@@ -97,6 +109,7 @@ class ControlRoom:
     async def run_scripted_edge(
         self, name="edge-0", worker=None, *, has_layout=True, wrap_handler=lambda handler: handler, **runtime_options
     ):
+        compile_worker_kernels()
         worker, runtime = worker or ScriptedWorker(), self.build_runtime(Role.EDGE, name, **runtime_options)
         async with run_in_background(run_edge_feed(runtime, worker.exchange, wrap_handler)):
             await wait_until(lambda: worker.layouts or not has_layout)
