@@ -54,7 +54,7 @@ Three small channels lie inside the listed exceptions, but say more than one anc
 
 ## The simulator
 
-No condition of the checker is weaker than at a905d724. The opening call counts as a reservation, which makes frames eligible sooner. `limit_workers` excuses no lost crossing, and F2 has a new condition.
+No condition of the checker is weaker than at a905d724. The opening call counts as a reservation, which makes frames eligible sooner. `limit_workers` excuses no lost crossing, and F2 has two new conditions. This covers the checker up to 55b7c97e.
 
 No path of the compiled links shortens the wait. A reply's time is the kernel's arrival plus what remained of the round trip before the request was sent. An unknown or repeated request takes the longer hold. A reply after the deadline goes to the interpreter, and no slot uses a grant before its arrival. `RELEASE_WAIT_S` and `REPLY_TIMEOUT_S` are unchanged.
 
@@ -74,6 +74,8 @@ There are two limits:
 | Layouts | The new test did not assert that a response is bounded, which `test_layout_supply.py` now does. It does not assert that a removed layout goes. |
 | Backlog queries, the decoder, the page, the feed's stubs, subnormals, bug 123 | As strict |
 | Shared socket and slot schedule | Each of the four properties has a test in `test_compiled_links.py`. |
+| People beside parked vans | Stricter on people, with 20 sessions instead of one. It now allows one session in which a parked van crosses its line, a rare wrong count that the known issues do not name. |
+| The spread of downloads | 1cb07b64 expects 20 s instead of 60 without listing it. That is the intended change, and the changelog has it. |
 | The canary filter | 073e3b6c lowered a count from 256 to 192 without listing it. It only guards against an empty sample, was 96 before, and the property is unchanged. |
 
 ## The archive and the broker otherwise
