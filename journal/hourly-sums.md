@@ -55,9 +55,24 @@ That much Python in the service would delay the edges' reports, so child process
 - **A silent camera must count as missing.** A bus without lines had no row on a day without reports, so its route's missing time was too low.
 - **Zones with half hours.** Quarter-hour columns would serve every zone, at four times the cost for all. A service instead divides its hours where its own zone's begin. Other such zones stay right while the minutes last, and are slow (bug 1160).
 
+## The result
+
+Wall seconds of `benchmarks/count_queries.py`, with every answer checked. The two cores ran once, and the eight three times, at low priority beside the whole test suite at a load of 32 to 43. No idle machine was measured.
+
+| Query | Aim | Two cores: command; API | Eight cores: command | Eight cores: API |
+| --- | --- | --- | --- | --- |
+| A camera's year | 1.5 | 2.8; 1.2 | 3.6, 1.9, 1.9 | 1.1, 0.8, 0.8 |
+| A district's month | 3 | 8.7; 8.9 | 4.4, 4.3, 4.6 | 3.6, 2.9, 3.7 |
+| The fleet's month | 8 | 20.4; 21.7 | 9.0, 11.5, 11.9 | 7.1, 9.9, 9.0 |
+| The same without the open hour | | 13.8; 8.8 | 7.8, 8.1, 9.3 | 5.4, 6.1, 6.2 |
+
+Only the camera's year through the API met its aim in every run. The months are 30 and over 300 times faster than the earlier estimates. The same queries took 1.4 times the processor time on eight cores as on two. Each of eight children pays for its own start, and the machine was contended; these two causes were not separated.
+
+Deriving one hour from its uncompressed minutes takes 49 s. Taking the cameras in the order of their rows did not help there, and was removed again.
+
 ## What stands in the way
 
 - **DuckDB decodes about 4.5 ns per value, selected or not.** The main scan took 5.2 core-seconds for the fleet and 4.9 for a seventh of it, and 3 to 8 in all 15 combinations of order, encoding and row group. A district's cameras are in every row group. So a district costs about as much as the fleet, some 100 times its limit, and only more cores shorten it.
 - The next step is either sums per district beside each file, which must be written again when labels change, or one packed value per camera and day, which would be read only for selected cameras. The second should be about ten times faster, but no Parquet reader could interpret it. Neither was built.
 - The open hour needs a compiled pass, or a version per minute so that most of it can be in a file too.
-- A command takes 0.7 s to start here, which is half of the aim for a camera's year.
+- A command takes 0.7 to 1.1 s to start here, which is over half of the aim for a camera's year.
