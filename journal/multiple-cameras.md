@@ -70,7 +70,7 @@ Further variants ran once each, for 15 s on a busy Xeon.
 | **All at once, and 1.5 ms per other camera of the core allowed for results** | **98.1%** | 25 | 9 | 41 |
 | The same in the order of arrival | 91.2% | 117 | 41 | 51 |
 
-**The frames were not late: their timers were early.** The link measures a reply's time, and a frame's timer left 4 ms after that. Eight results that arrive together take about 6 ms, so the timer cut off a twelfth of them. The same allowance now also lowers the longest wait. A queue spreads the medians, but each camera's wait covers its worst frame, and the worst gets worse. It is in `experiments/core_queue/core_queue.patch`.
+**The frames were not late: their timers were early.** The link measures a reply's time, and a frame's timer left 4 ms after that. Eight results that arrive together take about 6 ms, so the timer cut off a twelfth of them. The same allowance now also lowers the longest wait. Two more runs of the product had 94% and 55%. In the second, the host made a frame take 8.0 ms instead of 6.2, and most results timed out. Probably the cameras had declared themselves late, which the lower limit of the wait makes more likely. The change was not run on a quiet host. A queue spreads the medians, but each camera's wait covers its worst frame, and the worst gets worse. It is in `experiments/core_queue/core_queue.patch`.
 
 ## What stands in the way
 

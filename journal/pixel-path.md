@@ -140,7 +140,7 @@ The benchmark's stop signals woke every thread of the device, and charged it for
 | The network runs after its frame's shifted release, and a saturated board is at most 0.6 busy | | 74%, 92%, 73% |
 | The same with 0.4 | 12%, 44%, 69% | 89%, 90%, 90% |
 
-My guess was that deferring the network mattered, since it shortens the work before a release. But it adds a shift, and the quota limits the sum. Side by side on the Xeon, at 0.13 of a core and 0.4 busy, 46% were on time with it and 61% without, in one run each. With eight cameras it lost 4 points. It is in `experiments/pixel_path/deferred_network.patch`. The product has only the lower fraction, and only on a single core: elsewhere the link has a core of its own.
+My guess was that deferring the network mattered, since it shortens the work before a release. But it adds a shift, and the quota limits the sum. Side by side on the Xeon, at 0.13 of a core and 0.4 busy, 46% were on time with it and 61% without, in one run each. With eight cameras it lost 4 points. It is in `experiments/pixel_path/deferred_network.patch`. The product has only the lower fraction, and only on a single core: elsewhere the link has a core of its own. On the Xeon it had 59% at 0.1 and 88% at 0.14, in one run each.
 
 ## The simulator's full devices
 

@@ -91,6 +91,8 @@ These are screening figures at 1 in 8, from cached detections of six real appear
 | The lower template and 6 added only for upright boxes | | 29% | 0.770 |
 | **The product:** 10 added for those, which also take no growth from their neighbours | | **28%** | **0.770** |
 
+The production audit then gave `known_secret` 24% at 1 in 4 and 26% at 1 in 8.
+
 - **Most of the leak was amplified, not seen.** A head moves its box by a fraction of a pixel, the template then has other samples, and seven searches in a row multiply the difference. The head's own pixels gave a third as much.
 - **The softer match is only for upright boxes.** For all boxes, it raised the count error of `highway` at 1 in 8 from 3% to 10%, probably since the shorter template also shortens the search, and those cars move down the picture.
 - **Random offsets were not built.** They would turn the amplified part into noise, but the audit gives this attacker the camera's own run, so it would have had to become an attacker with a mean of other runs: a weaker one. A smooth function needs no such change.
