@@ -82,6 +82,9 @@ CAMERAS = {
         "portrait.mp4", 2, has_boxes=False, lines=((0, 0.62, 1, 0.62), (0.85, 1, 0.85, 0)), line_counts=((8, 0),) * 2
     ),
     "driving": RealCamera("camvid/val.json", min_height=0.25),
+    "sidewalk": RealCamera("ETH-Bahnhof.avi"),
+    "promenade": RealCamera("ETH-Sunnyday.avi"),
+    "shopping_street": RealCamera("ADL-Rundle-6.avi", 2),
     # These guided neither the packaged weights nor the head's settings.
     "night_street": RealCamera("ADL-Rundle-8.avi", 2, lines=_MOT_LINES),
     "square": RealCamera("Venice-2.avi", 2, lines=_MOT_LINES),

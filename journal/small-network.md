@@ -5,6 +5,8 @@
 The large network takes about 150 ms on a Cortex-A53, where a frame has 67. The goal was a network of at most 90 MMAC and 35% of the
 time, with 88% of the large one's mAP50 on the device, 85% of its tracks', and cyclist tracks within 0.15.
 
+**This file is about the first attempt, which trained from random weights and is in commit `a905d724`. [pruned-small-network.md](pruned-small-network.md) has the packaged network.**
+
 **The size and the time are met. All three accuracy goals are missed (bug 1061).**
 
 | Through `dpsplit detect`, mean of three secrets | Large: device, tracks | Small |

@@ -4,6 +4,7 @@ It needs benchmarks/ on PYTHONPATH. Each row has the device's and the tracks' mA
 """
 
 import argparse
+import functools
 from pathlib import Path
 
 import numpy as np
@@ -18,22 +19,17 @@ from dpsplit.scenes.sprites import CYCLIST
 from dpsplit.tracking.head import compile_head
 
 CAMERA_SETS = {
-    "guiding": ["pets", "car_park", "overhead", "hall", "freeway", "motorway", "warehouse"],
+    "guiding": ["pets", "car_park", "hall", "freeway", "motorway", "aisle", "sidewalk", "promenade", "shopping_street"],
     "held_out": ["night_street", "square", "stroller", "platform", "crossing", "dark_yard", "driving"],
 }
 DRAW_COUNT = 3  # of the releases' noise
 
-parser = argparse.ArgumentParser(description=__doc__)
-parser.add_argument("model", type=Path)
-parser.add_argument("--network", default="small")
-parser.add_argument("--cameras", choices=CAMERA_SETS, default="guiding")
-parser.add_argument("--data-directory", type=Path, default=Path("data"))
-arguments = parser.parse_args()
-model = load_model(arguments.model).select_network(arguments.network)
+
+def select_cyclists(recording):
+    return recording._replace(labels=recording.labels[recording.labels[:, 1] == CYCLIST])
 
 
-def measure_camera(name):
-    recording = replay.record_footage(model, replay.load_real_footage(arguments.data_directory, name))
+def measure_recording(model, recording):
     boxes = [
         (index, *row)
         for index in recording.scored_indexes
@@ -45,13 +41,29 @@ def measure_camera(name):
         tracks.append(replay.list_track_rows(track_payloads(payloads, spec=model.spec, view=recording.view).tracked))
     return [
         np.mean([replay.compute_map([labelled], [rows]) for rows in draws])
-        for labelled in (recording, recording._replace(labels=recording.labels[recording.labels[:, 1] == CYCLIST]))
+        for labelled in (recording, select_cyclists(recording))
         for draws in ([np.array(boxes, np.float32).reshape(-1, 7)], tracks)
     ]
 
 
-compile_head(model.spec)
-names = CAMERA_SETS[arguments.cameras]
-rows = np.array(list(map_in_processes(measure_camera, names)))
-for name, row in zip([*names, "mean"], [*rows, np.nanmean(rows, 0)], strict=True):
-    print(f"{name:13}", *(f"{value:.3f}" for value in row))
+def measure_camera(model, data_directory, name):
+    return measure_recording(model, replay.record_footage(model, replay.load_real_footage(data_directory, name)))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("model", type=Path)
+    parser.add_argument("--network", default="small")
+    parser.add_argument("--cameras", choices=CAMERA_SETS, default="guiding")
+    parser.add_argument("--data-directory", type=Path, default=Path("data"))
+    arguments = parser.parse_args()
+    model = load_model(arguments.model).select_network(arguments.network)
+    compile_head(model.spec)
+    names = CAMERA_SETS[arguments.cameras]
+    rows = np.array(list(map_in_processes(functools.partial(measure_camera, model, arguments.data_directory), names)))
+    for name, row in zip([*names, "mean"], [*rows, np.nanmean(rows, 0)], strict=True):
+        print(f"{name:15}", *(f"{value:.3f}" for value in row))
+
+
+if __name__ == "__main__":
+    main()

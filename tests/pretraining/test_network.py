@@ -76,6 +76,21 @@ def test_int8_graph_gives_the_scores_and_boxes_that_training_sees(network_name):
     assert np.abs(errors[:, :4]).mean() < 0.08 and np.abs(errors[:, 4:7]).mean() < 0.2
 
 
+@pytest.mark.parametrize("coarse_row_count", [1, 8, 9])
+def test_small_graph_accepts_an_odd_or_even_number_of_coarse_rows(coarse_row_count):
+    batch, network = render_batch(sample_street_clip, [0]), load_network(MODEL, "small", CLASS_NAMES)
+    rows = np.s_[..., -16 * coarse_row_count :, :]
+    planes = {"image": batch["image"][..., ::2, ::2][rows].contiguous(), "motion": batch["motion"][rows].contiguous()}
+    inputs = [
+        objective.stack_planes(convert_codes(planes[name], value_range, torch.float32))
+        for name, value_range in network.input_ranges.items()
+    ]
+    expected = network(Arithmetic(), *inputs).detach().numpy().transpose(0, 2, 1).clip(*LOGIT_RANGE)
+    arrays = {name: stack_blocks(values[0].numpy())[None] for name, values in planes.items()}
+    (codes,) = load_graphs().load_network_session(MODEL, "small").run(None, arrays)
+    assert np.abs(np.interp(codes, (0, 255), LOGIT_RANGE) - expected)[..., :7].mean() < 0.1
+
+
 def test_folded_network_computes_what_the_normalised_one_does():
     network, inputs = LargeNetwork(), (torch.randn(2, 48, 16, 16), torch.randn(2, 64, 8, 8))
     network.add_normalization()

@@ -238,7 +238,7 @@ def test_inspection_names_what_is_worse(inspector, monkeypatch):
 
 @pytest.mark.parametrize("reference", [PACKAGED, PACKAGED.select_network("large")], ids=["both", "large"])
 def test_inspection_measures_the_small_network(inspector, reference):
-    faults = inspector.list_faults(build_permuted_model("small.stem.weight"), reference)
+    faults = inspector.list_faults(build_permuted_model("small.coarse_blocks.0.expansion.weight"), reference)
     assert "the AP50 of pedestrian falls" in faults[0]
     assert all(fault.startswith("with the small network, ") for fault in faults)
 

@@ -1,6 +1,6 @@
 """Chooses between the large and the small network for a live camera. It reads compute times only. No I/O.
 
-The small network loses most cyclists, so it runs only where the large one cannot meet the deadline. The first choice
+The small network is less accurate, so it runs only where the large one cannot meet the deadline. The first choice
 follows from the large network's time on a fixed input. The camera changes to the small network when the large one has
 become slow, or when frames would repeatedly skip it. It returns once the small one's time predicts that the large one
 fits. That is at the earliest after a delay, which doubles with every change to the small one.

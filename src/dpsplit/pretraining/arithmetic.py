@@ -44,9 +44,9 @@ class Arithmetic:
     def add(self, first: Map, second: Map, output_range: Range = HIDDEN_RANGE) -> Map:
         return F.hardtanh(first + second, *output_range)
 
-    def join_channels(self, first: Map, second: Map) -> Map:
-        """Concatenate two maps of one range."""
-        return torch.cat([first, second], 1)
+    def crop_rows(self, maps: Map, reference: Map) -> Map:
+        """Return as many of the first rows of `maps` as `reference` has."""
+        return maps[:, :, : reference.shape[2]]
 
     def upsample(self, maps: Map) -> Map:
         """Turn the quarters of the channels into the positions of a block of 2 x 2."""

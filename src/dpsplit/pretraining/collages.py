@@ -36,6 +36,11 @@ _MIN_PORTRAIT_WIDTH_PIXELS = 64
 _PORTRAIT_PROBABILITY = 0.12  # of a collage with near people
 _OTHER_RIDER_PROBABILITY = 0.4  # of a pasted cyclist with the upper body of a pedestrian
 _CYCLIST_PHOTOGRAPH_WEIGHT = 4  # how much more often a photograph with a cyclist is drawn
+_MOVING_CAMERA_PROBABILITY = 0.5  # of a camera that shakes or drives
+_SHAKING_CAMERA_PROBABILITY = 0.11
+_SHORT_DRIVE_PROBABILITY = 0.65  # of a driving camera whose background still resembles the frame
+# Of a moving camera whose objects move with the scene. Otherwise the motion planes give each object's outline away.
+_RIGID_SCENE_PROBABILITY = 0.55
 
 
 class Photograph(NamedTuple):
@@ -330,6 +335,31 @@ def _move_camera(generator: np.random.Generator, image: MatLike, deviation: floa
     return cv2.warpAffine(image, matrix, IMAGE_SIZE, borderMode=cv2.BORDER_REFLECT)
 
 
+def _add_parallax(generator: np.random.Generator, image: MatLike, deviation: float) -> MatLike:
+    """Shift random rectangles of `image` by about `deviation` pixels, so that relative motion implies no object."""
+    shifted = image.copy()
+    for _ in range(generator.poisson(6)):
+        width, height = (round(sample_log_uniform(generator, 12, 260)) for _ in range(2))
+        left, top = generator.integers(np.subtract(IMAGE_SIZE, (width, height))).tolist()
+        step_x, step_y = np.rint(generator.normal(0, 1 + deviation, 2) * (1, 0.3)).astype(int).tolist()
+        patch = image[top : top + height, left : left + width]
+        target, source = _find_overlap(patch, left + step_x, top + step_y)
+        shifted[target] = patch[source]
+    return shifted
+
+
+def _build_driving_background(generator: np.random.Generator, image: MatLike, other_image: MatLike) -> MatLike:
+    """Return the median of three earlier views of `image`, or after a long drive a blur of it and of `other_image`."""
+    if generator.random() < _SHORT_DRIVE_PROBABILITY:
+        deviation = sample_log_uniform(generator, 10, 80)
+        first, second, third = (_move_camera(generator, image, deviation) for _ in range(3))
+        return cv2.max(cv2.min(first, second), cv2.min(cv2.max(first, second), third))
+    weight = generator.uniform(0.2, 0.9)
+    blurred = _blur_image(image, round(sample_log_uniform(generator, 3, 30)), 24)
+    other_image = _blur_image(other_image, 64, 48) if generator.random() < 0.7 else other_image
+    return cv2.addWeighted(blurred, weight, other_image, 1 - weight, 0)
+
+
 class CollageSampler:
     """`cutouts` and `portraits` are those of `cut_out_objects` and `cut_out_portraits`, or none."""
 
@@ -381,16 +411,19 @@ class CollageSampler:
         frame = collage.build_frame()
         background: MatLike = collage.background
         previous: MatLike = collage.previous
-        if (mode := generator.random()) < 0.32:  # The camera shakes, or it drives.
+        mode = generator.random()
+        if mode < _MOVING_CAMERA_PROBABILITY:
+            if generator.random() < _RIGID_SCENE_PROBABILITY:
+                previous = frame.pixels
+                background = frame.pixels
             deviation = sample_log_uniform(generator, 0.5, 16)
             previous = _move_camera(generator, previous, deviation / 2 * (generator.random() > 0.1))
-            if mode < 0.14:
+            if mode < _SHAKING_CAMERA_PROBABILITY:
                 shifted = [_move_camera(generator, background, deviation) for _ in range(2)]
                 background = cv2.addWeighted(shifted[0], 0.5, shifted[1], 0.5, 0)
             else:
-                weight, size = generator.uniform(0.2, 0.9), round(sample_log_uniform(generator, 3, 30))
-                other_image = _blur_image(other_image, 64, 48) if generator.random() < 0.7 else other_image
-                background = cv2.addWeighted(_blur_image(background, size, 24), weight, other_image, 1 - weight, 0)
+                previous = _add_parallax(generator, previous, deviation / 2)
+                background = _build_driving_background(generator, background, other_image)
         images = [background, previous, frame.pixels]
         if generator.random() < 0.65:
             effects, time_s = _get_effects(int(generator.integers(_EFFECT_COUNT))), generator.uniform(0, 200)

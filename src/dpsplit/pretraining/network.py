@@ -39,11 +39,24 @@ class BlockShape(NamedTuple):
 
 
 class LevelShape(NamedTuple):
-    """A grid of the feature pyramid. A `hidden_width` of 0 omits the layer before the predictions."""
+    """A grid of the feature pyramid. A `hidden_width` of 0 omits the layer before the predictions.
+
+    With `may_have_odd_rows`, the upsampled coarser map can have one more row than this grid, which is dropped.
+    """
 
     width: int
     fusion_kernel_size: int = 3
     hidden_width: int = 0
+    may_have_odd_rows: bool = False
+
+
+class Stages(NamedTuple):
+    """The features at the strides of the three grids. `context`, if any, has twice the stride of `coarse`."""
+
+    fine: Map
+    middle: Map
+    coarse: Map
+    context: Map | None = None
 
 
 def count_class_slots(class_count: int) -> int:
@@ -106,6 +119,7 @@ class _Level(nn.Module):
 
     def __init__(self, input_width: int, shape: LevelShape, coarser_width: int, class_slot_count: int) -> None:
         super().__init__()
+        self._may_have_odd_rows = shape.may_have_odd_rows
         self.lateral = Convolution(input_width, shape.width)
         self.upsampling = Convolution(coarser_width, 4 * shape.width) if coarser_width else None
         self.fusion = Convolution(shape.width, shape.width, shape.fusion_kernel_size)
@@ -120,6 +134,8 @@ class _Level(nn.Module):
             maps = arithmetic.convolve(self.lateral, inputs)
         else:
             upsampled = arithmetic.upsample(arithmetic.convolve(self.upsampling, coarser, RESIDUAL_RANGE))
+            if self._may_have_odd_rows:
+                upsampled = arithmetic.crop_rows(upsampled, inputs)
             maps = arithmetic.add(arithmetic.convolve(self.lateral, inputs, RESIDUAL_RANGE), upsampled)
         maps = arithmetic.convolve(self.fusion, maps)
         hidden = arithmetic.convolve(self.hidden, maps) if self.hidden else maps
@@ -143,7 +159,6 @@ class DetectorNetwork(nn.Module):
     name: ClassVar[NetworkName]
     input_ranges: ClassVar[Mapping[str, Range]]
     trainable_layers: ClassVar[tuple[str, ...]]  # those that rounds train
-    logit_offset: ClassVar[float] = 0.0  # by which its class logits exceed those that the detection loss fits
     fine: _Level
     middle: _Level
     coarse: _Level
@@ -152,23 +167,16 @@ class DetectorNetwork(nn.Module):
         super().__init__()
         self.class_slot_count = class_slot_count
 
-    def compute_stages(self, arithmetic: Arithmetic, image: Map, motion: Map) -> list[Map]:
-        """Return the features at the strides of the three grids, from fine to coarse."""
+    def compute_stages(self, arithmetic: Arithmetic, image: Map, motion: Map) -> Stages:
         raise NotImplementedError
 
     def forward(self, arithmetic: Arithmetic, image: Map, motion: Map) -> Map:
         """Return (frames, 4 + class slots, positions), with the positions of `detector.geometry`."""
-        return self.compute_predictions(arithmetic, self.compute_stages(arithmetic, image, motion))
-
-    def compute_predictions(self, arithmetic: Arithmetic, stages: list[Map]) -> Map:
-        maps, coarse_predictions = self.coarse(arithmetic, stages[2], None)
-        maps, middle_predictions = self.middle(arithmetic, stages[1], maps)
-        _, fine_predictions = self.fine(arithmetic, stages[0], maps)
+        stages = self.compute_stages(arithmetic, image, motion)
+        maps, coarse_predictions = self.coarse(arithmetic, stages.coarse, stages.context)
+        maps, middle_predictions = self.middle(arithmetic, stages.middle, maps)
+        _, fine_predictions = self.fine(arithmetic, stages.fine, maps)
         return arithmetic.join_positions([fine_predictions, middle_predictions, coarse_predictions])
-
-    def remove_offset(self, predictions: Tensor) -> Tensor:
-        boxes, logits = predictions.tensor_split([BOX_VALUE_COUNT], 1)
-        return torch.cat([boxes, logits - self.logit_offset], 1)
 
     def compute_loss(self, arrays: Mapping[str, Tensor]) -> Tensor:
         """Return the loss of one example of `detector.gradients`."""
@@ -176,7 +184,7 @@ class DetectorNetwork(nn.Module):
             convert_codes(arrays[name], value_range, torch.float32).permute(0, 3, 1, 2)
             for name, value_range in self.input_ranges.items()
         )
-        predictions = self.remove_offset(self(Arithmetic(), *inputs))
+        predictions = self(Arithmetic(), *inputs)
         return compute_detection_losses(predictions, arrays["targets"], arrays["negative_weights"][:, None]).sum()
 
     @torch.no_grad()
@@ -232,39 +240,51 @@ class LargeNetwork(DetectorNetwork):
     def compute_stem(self, arithmetic: Arithmetic, image: Map) -> Map:
         return arithmetic.convolve(self.stem_output, arithmetic.convolve(self.stem_input, image))
 
-    def compute_stages(self, arithmetic: Arithmetic, image: Map, motion: Map) -> list[Map]:
+    def compute_stages(self, arithmetic: Arithmetic, image: Map, motion: Map) -> Stages:
         maps = arithmetic.convolve(self.downsampling, self.compute_stem(arithmetic, image))
         motion = arithmetic.convolve(self.motion_output, arithmetic.convolve(self.motion_input, motion), RESIDUAL_RANGE)
         fine = arithmetic.add(arithmetic.convolve(self.appearance, maps), motion, RESIDUAL_RANGE)
         middle = _apply_blocks(arithmetic, self.middle_blocks, fine)
-        return [fine, middle, _apply_blocks(arithmetic, self.coarse_blocks, middle)]
+        return Stages(fine, middle, _apply_blocks(arithmetic, self.coarse_blocks, middle))
 
 
 class SmallNetwork(DetectorNetwork):
-    """A network of 88 MMAC for weak boards. The image and the motion planes both have 256 x 192 pixels."""
+    """The large network with fewer channels, on an image of 256 x 192 pixels: 89 MMAC, for weak boards.
+
+    Each stage therefore has twice the stride of its counterpart. The last one only gives context to the coarse grid,
+    and the fine grid has no image features of its own.
+    """
 
     name = "small"
-    input_ranges: ClassVar = {"image": _MOTION_RANGE, "motion": _MOTION_RANGE}
-    trainable_layers = _PYRAMID_LAYERS
-    logit_offset = 0.5  # It is less certain than the large one, and the edge forms no track from low scores.
+    input_ranges: ClassVar = {"image": _IMAGE_RANGE, "motion": _MOTION_RANGE}
+    trainable_layers = (*_PYRAMID_LAYERS, "motion_input", "appearance", "stem")
 
     def __init__(self, class_slot_count: int = count_class_slots(1)) -> None:
         super().__init__(class_slot_count)
-        self.stem = Convolution(16 * (3 + FEATURE_COUNT), 32)
-        self.middle_input = Convolution(32, 48, 2, stride=2)
-        self.middle_blocks = _build_stage(48, *[BlockShape(3, 96, 0, 48), BlockShape(0, 96, 3, 48)])
-        self.coarse_input = Convolution(48, 96, 2, stride=2)
-        self.coarse_blocks = _build_stage(96, *[BlockShape(0, 192, 3, 96), BlockShape(5, 192, 0, 96)] * 2)
-        self.coarse = _Level(96, LevelShape(64, fusion_kernel_size=1), 0, class_slot_count)
-        self.middle = _Level(48, LevelShape(32), 64, class_slot_count)
-        self.fine = _Level(32, LevelShape(16), 32, class_slot_count)
+        self.stem = Convolution(16 * 3, 32)
+        self.downsampling = Convolution(32, 64, 3, stride=2)
+        self.appearance = Convolution(64, 64)
+        self.motion_input = Convolution(16 * FEATURE_COUNT, 16)
+        self.motion_output = Convolution(16, 64, 2, stride=2)
+        self.coarse_blocks = _build_stage(
+            64, BlockShape(5, 128, 5, 96, 2), *[BlockShape(0, 128, 3, 96)] * 2, BlockShape(3, 192, 0, 96)
+        )
+        self.context_blocks = _build_stage(96, BlockShape(3, 256, 3, 128, 2), BlockShape(5, 320, 5, 128))
+        self.context_lateral = Convolution(128, 64)
+        self.context_fusion = Convolution(64, 64, 3)
+        self.coarse = _Level(96, LevelShape(48, may_have_odd_rows=True), 64, class_slot_count)
+        self.middle = _Level(64, LevelShape(32), 48, class_slot_count)
+        self.fine = _Level(16, LevelShape(16, fusion_kernel_size=1), 32, class_slot_count)
 
-    def compute_stages(self, arithmetic: Arithmetic, image: Map, motion: Map) -> list[Map]:
-        fine = arithmetic.convolve(self.stem, arithmetic.join_channels(image, motion))
-        middle = arithmetic.convolve(self.middle_input, fine, RESIDUAL_RANGE)
-        middle = _apply_blocks(arithmetic, self.middle_blocks, middle)
-        coarse = arithmetic.convolve(self.coarse_input, middle, RESIDUAL_RANGE)
-        return [fine, middle, _apply_blocks(arithmetic, self.coarse_blocks, coarse)]
+    def compute_stages(self, arithmetic: Arithmetic, image: Map, motion: Map) -> Stages:
+        maps = arithmetic.convolve(self.downsampling, arithmetic.convolve(self.stem, image))
+        fine = arithmetic.convolve(self.motion_input, motion)
+        motion = arithmetic.convolve(self.motion_output, fine, RESIDUAL_RANGE)
+        middle = arithmetic.add(arithmetic.convolve(self.appearance, maps), motion, RESIDUAL_RANGE)
+        coarse = _apply_blocks(arithmetic, self.coarse_blocks, middle)
+        context = arithmetic.convolve(self.context_lateral, _apply_blocks(arithmetic, self.context_blocks, coarse))
+        context = arithmetic.convolve(self.context_fusion, context)
+        return Stages(fine, middle, coarse, context)
 
 
 NETWORK_TYPES: Mapping[NetworkName, type[DetectorNetwork]] = {"large": LargeNetwork, "small": SmallNetwork}

@@ -35,7 +35,7 @@ class Frames(NamedTuple):
 
 
 @functools.cache
-def _get_mirrored_positions() -> Tensor:
+def get_mirrored_positions() -> Tensor:
     levels = np.split(np.arange(len(CENTERS)), np.cumsum(np.prod(LEVEL_SHAPES, 1))[:-1])
     mirrored = [level.reshape(shape)[:, ::-1].ravel() for level, shape in zip(levels, LEVEL_SHAPES, strict=True)]
     return torch.tensor(np.concatenate(mirrored))
@@ -45,7 +45,7 @@ def mirror_examples(batch: Batch, selection: slice) -> None:
     for name in ("image", "motion", "identities"):
         batch[name][selection] = batch[name][selection].flip(-1)
     targets = batch["targets"]
-    targets[selection] = targets[selection].index_select(-1, _get_mirrored_positions())
+    targets[selection] = targets[selection].index_select(-1, get_mirrored_positions())
     targets[selection, 0] *= -1
 
 
@@ -58,8 +58,11 @@ def _draw_events(like: Tensor, probability: float) -> Tensor:
     return (torch.rand((len(like), 1, 1, 1)) < probability).to(like.dtype)
 
 
-def _change_colors(image: Tensor) -> Tensor:
-    """Vary the hue, saturation, contrast and brightness. Some frames are grey, as a camera's are at night."""
+def draw_color_changes(image: Tensor) -> tuple[Tensor, Tensor]:
+    """Return a matrix (frames, 3, 3) and an offset (frames, 1, 1) that vary hue, saturation, contrast and brightness.
+
+    Some frames become grey, as a camera's are at night.
+    """
     identity = torch.eye(3, dtype=image.dtype)[..., None]
     saturation = (1 + 0.3 * _draw_normals(image)).clamp(min=0) * _draw_events(image, 0.93)
     mixing = 0.1 * _draw_normals(image, 3, 3)
@@ -67,7 +70,12 @@ def _change_colors(image: Tensor) -> Tensor:
     contrast = (0.22 * _draw_normals(image) - 0.05).exp()
     matrix = matrix * contrast * (1 + 0.04 * _draw_normals(image, 3))
     offset = (1 - contrast) * 90 + 16 * _draw_normals(image)
-    changed = torch.baddbmm(offset[..., 0], matrix[..., 0], image.flatten(2)).view_as(image).clamp(0, 255)
+    return matrix[..., 0], offset[..., 0]
+
+
+def _change_colors(image: Tensor) -> Tensor:
+    matrix, offset = draw_color_changes(image)
+    changed = torch.baddbmm(offset, matrix, image.flatten(2)).view_as(image).clamp(0, 255)
     is_padding = (image[:, 1:2] == PADDING_VALUE) & (image[:, :1] == image[:, 2:])
     return torch.where(is_padding, image, changed)
 
@@ -138,14 +146,11 @@ def convert_inputs(network: DetectorNetwork, frames: Frames) -> list[Tensor]:
     ]
 
 
-def compute_network_losses(
-    network: DetectorNetwork, predictions: Tensor, frames: Frames, teacher_predictions: Tensor | None = None
-) -> Losses:
+def compute_network_losses(predictions: Tensor, frames: Frames, teacher_predictions: Tensor | None = None) -> Losses:
     """Return the mean losses of a frame. With `teacher_predictions`, they are half of the detection's target."""
-    fitted = network.remove_offset(predictions)
-    detection_losses = compute_detection_losses(fitted, frames.targets)
+    detection_losses = compute_detection_losses(predictions, frames.targets)
     if teacher_predictions is not None:
-        detection_losses = (detection_losses + compute_distillation_losses(fitted, teacher_predictions)) / 2
+        detection_losses = (detection_losses + compute_distillation_losses(predictions, teacher_predictions)) / 2
     identity_losses = compute_identity_losses(predictions[: frames.pair_count], predictions[-frames.pair_count :])
     return Losses(detection_losses.mean(), identity_losses.mean())
 
@@ -156,6 +161,6 @@ def compute_losses(networks: Sequence[DetectorNetwork], batch: Batch, dtype: tor
     with torch.autocast("cpu", enabled=dtype == torch.bfloat16):
         predictions = [network(Arithmetic(), *convert_inputs(network, frames)).float() for network in networks]
     return [
-        compute_network_losses(network, values, frames, predictions[0].detach() if index else None)
-        for index, (network, values) in enumerate(zip(networks, predictions, strict=True))
+        compute_network_losses(values, frames, predictions[0].detach() if index else None)
+        for index, values in enumerate(predictions)
     ]

@@ -12,6 +12,8 @@ from torch import Tensor, nn
 from torch.fx.experimental.proxy_tensor import make_fx
 
 OPSET_VERSION = 18
+# The exporter's optimiser leaves an operator of an unknown domain alone.
+_UNFOLDED_DOMAIN = "unfolded"
 
 
 class FunctionModule(nn.Module):
@@ -27,6 +29,15 @@ def call_with_weights(network: nn.Module, weights: Mapping[str, Tensor], functio
     """Call `function` while `weights` replace the entries of the network's state dictionary."""
     replacements = {f"network.{name}": weight for name, weight in weights.items()}
     return torch.func.functional_call(FunctionModule(function, network), replacements, ())
+
+
+def apply_unfolded_operator(
+    name: str, inputs: Sequence[Tensor], dtype: torch.dtype, shape: Sequence[int], **attributes: Any
+) -> Tensor:
+    """Emit a standard operator that `export_function` keeps, even if the example inputs' shapes make it a constant."""
+    return torch.onnx.ops.symbolic(
+        f"{_UNFOLDED_DOMAIN}::{name}", inputs, attributes, dtype=dtype, shape=shape, version=1
+    )
 
 
 def export_function(
@@ -50,6 +61,9 @@ def export_function(
     assert program is not None
     model: onnx.ModelProto = program.model_proto
     graph = model.graph
+    for node in graph.node:
+        if node.domain == _UNFOLDED_DOMAIN:
+            node.ClearField("domain")
     read_names = {name for node in graph.node for name in node.input}
     for value in [value for value in graph.input if value.name not in read_names]:
         graph.input.remove(value)

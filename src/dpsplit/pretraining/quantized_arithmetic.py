@@ -7,6 +7,7 @@ import torch
 from torch import Tensor, nn
 
 from dpsplit.pretraining.arithmetic import HIDDEN_RANGE, LOGIT_RANGE, Arithmetic, Range
+from dpsplit.pretraining.onnx_export import apply_unfolded_operator
 
 # Without VNNI, x86 sums two products of uint8 and int8 in a saturating int16: 2 x 255 x 64 still fits.
 _MAX_WEIGHT_CODE = 64
@@ -74,8 +75,11 @@ class QuantizedArithmetic(Arithmetic):
     def add(self, first: QuantizedMap, second: QuantizedMap, output_range: Range = HIDDEN_RANGE) -> QuantizedMap:
         return _apply_operator("QLinearAdd", [first, second], output_range, first.codes.shape)
 
-    def join_channels(self, first: QuantizedMap, second: QuantizedMap) -> QuantizedMap:
-        return first._replace(codes=torch.cat([first.codes, second.codes], 3))
+    def crop_rows(self, maps: QuantizedMap, reference: QuantizedMap) -> QuantizedMap:
+        """The graph reads the row count when it runs, because a camera passes only the rows of its picture."""
+        end = apply_unfolded_operator("Shape", [reference.codes], torch.int64, [1], start=1, end=2)
+        arguments = [maps.codes, torch.tensor([0]), end, torch.tensor([1])]
+        return maps._replace(codes=apply_unfolded_operator("Slice", arguments, torch.uint8, maps.codes.shape))
 
     def upsample(self, maps: QuantizedMap) -> QuantizedMap:
         frame_count, _, column_count, channel_count = maps.codes.shape

@@ -1,0 +1,125 @@
+"""Renders examples with the large network's outputs into a ring buffer of files, until it is stopped.
+
+Put the directory on tmpfs. A training reads it while it is refilled, so either side can restart without the other.
+"""
+
+import argparse
+import json
+import multiprocessing
+import signal
+from pathlib import Path
+
+import cv2
+import numpy as np
+import torch
+from pack_photographs import read_photographs
+
+from dpsplit.common.child_process import set_parent_death_signal
+from dpsplit.detector.background import stack_blocks
+from dpsplit.detector.geometry import BOX_VALUE_COUNT, CENTERS
+from dpsplit.detector.graphs import load_graphs
+from dpsplit.detector.model import load_model
+from dpsplit.detector.network import INPUT_SHAPES
+from dpsplit.detector.targets import TARGET_SIZE
+from dpsplit.pretraining import objective
+from dpsplit.pretraining.clips import sample_synthetic_clip
+from dpsplit.pretraining.collages import build_collage_sampler
+from dpsplit.pretraining.examples import generate_examples
+from dpsplit.pretraining.sources import build_packaged_source
+from dpsplit.scenes.sprites import CLASS_NAMES, CYCLIST, PEDESTRIAN
+
+OUTPUT_COUNT = BOX_VALUE_COUNT + len(CLASS_NAMES)
+# "other_image" and "other_motion" have other faces and plates, and "teacher" has the large network's output codes.
+FIELDS = {
+    prefix + name: (np.uint8, shape[1:]) for prefix in ("", "other_") for name, shape in INPUT_SHAPES["small"].items()
+} | {"targets": (np.float16, (TARGET_SIZE, len(CENTERS))), "teacher": (np.uint8, (OUTPUT_COUNT, len(CENTERS)))}
+AVERAGED_PROBABILITY = 0.4  # of an image that is reduced by averaging, and not by sampling
+MIN_CROWD_SIZE = 6
+CROWD_WEIGHT = 3  # how much more often a photograph with a crowd is drawn
+COLLAGE_PROBABILITY = 0.5  # of a collage in place of a clip of the packaged mixture, which has some too
+
+
+class ExampleBuffer:
+    """An example that is read during its replacement mixes two. That affects less than 1 in 10,000."""
+
+    def __init__(self, directory, capacity=None):
+        self.arrays = {
+            name: self._open_array(directory / f"{name}.npy", dtype, (capacity, *shape))
+            for name, (dtype, shape) in FIELDS.items()
+        }
+        self.added_count = self._open_array(directory / "added_count.npy", np.int64, (1,))
+        self.capacity = len(self.arrays["image"])
+
+    @staticmethod
+    def _open_array(path, dtype, shape):
+        return np.asarray(np.lib.format.open_memmap(path, "r+" if path.exists() else "w+", dtype, shape))
+
+    def add_example(self, example):
+        for name, array in example.items():
+            self.arrays[name][self.added_count[0] % self.capacity] = array
+        self.added_count += 1
+
+    def sample_example(self, generator):
+        index = generator.integers(min(self.added_count[0], self.capacity))
+        return {name: array[index] for name, array in self.arrays.items()}
+
+
+def build_source(path):
+    """Return the packaged mixture with more collages and crowds. Pasted cyclists have weigh_cyclists.py's weights."""
+    photographs = read_photographs(path)
+    sampler = build_collage_sampler(photographs)
+    crowds = [entry for entry in photographs if np.count_nonzero(entry.labels[:, 0] == PEDESTRIAN) >= MIN_CROWD_SIZE]
+    sampler._photographs += crowds * (CROWD_WEIGHT - 1)
+    entries = zip(sampler._cutouts[CYCLIST], json.loads(path.with_suffix(".json").read_text()), strict=True)
+    sampler._cutouts[CYCLIST] = [image for image, weight in entries for _ in range(weight)]
+    source = build_packaged_source(sampler)
+    return lambda generator: (sampler.sample_clip if generator.random() < COLLAGE_PROBABILITY else source)(generator)
+
+
+def convert_example(example, teacher, generator):
+    image, motion = example["image"], example["motion"]
+    (codes,) = teacher.run(None, {"image": stack_blocks(image)[None], "motion": stack_blocks(motion)[None]})
+    if generator.random() < AVERAGED_PROBABILITY:
+        image = np.array([cv2.resize(plane, None, None, 0.5, 0.5, cv2.INTER_AREA) for plane in image])
+    else:
+        image = np.ascontiguousarray(image[:, ::2, ::2])
+    tensors = (torch.from_numpy(planes)[None].float() for planes in (image, motion, example["identities"]))
+    others = [planes[0].round().byte().contiguous().numpy() for planes in objective.repaint_identities(*tensors)]
+    inputs = dict(zip(FIELDS, map(stack_blocks, (image, motion, *others)), strict=False))
+    return inputs | {"targets": example["targets"], "teacher": codes[0, :, :OUTPUT_COUNT].T}
+
+
+def run_renderer(source, model, buffer, lock):
+    set_parent_death_signal(signal.SIGKILL)
+    torch.seed()
+    generator = np.random.default_rng()
+    teacher = load_graphs().load_network_session(model, "large")
+    for example in generate_examples(source, generator):
+        converted = convert_example(example, teacher, generator)
+        with lock:
+            buffer.add_example(converted)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("photographs", type=Path, help="the output of pack_photographs.py")
+    parser.add_argument("buffer_directory", type=Path)
+    parser.add_argument("--teacher", type=Path, required=True, help="a model file with the large network")
+    parser.add_argument("--capacity", type=int, default=32000, help="examples in the buffer, of 0.76 MB each")
+    parser.add_argument("--processes", type=int, default=3)
+    parser.add_argument("--synthetic", action="store_true", help="render only the simulator's scenes")
+    arguments = parser.parse_args()
+    cv2.setNumThreads(1)
+    torch.set_num_threads(1)
+    arguments.buffer_directory.mkdir(parents=True, exist_ok=True)
+    context = multiprocessing.get_context("fork")
+    model = load_model(arguments.teacher).select_network("large")
+    buffer = ExampleBuffer(arguments.buffer_directory, arguments.capacity)
+    source = sample_synthetic_clip if arguments.synthetic else build_source(arguments.photographs)
+    shared = (source, model, buffer, context.Lock())
+    for _ in range(arguments.processes):
+        context.Process(target=run_renderer, args=shared).start()
+
+
+if __name__ == "__main__":
+    main()
