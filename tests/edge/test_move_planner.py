@@ -71,7 +71,7 @@ def test_guests_return_only_to_a_home_with_spare_capacity_and_not_at_once():
 def test_no_guest_returns_soon_after_an_excess_of_its_home():
     planner = MovePlanner()
     placements = build_placements(*["home"] * 10)
-    plan_moves(planner, placements, [build_listing("home", excess_frame_rate=10)], 0)
+    plan_moves(planner, placements, [build_listing("home", excess_frame_rate=1000)], 0)
     peers = [build_listing("home", spare=100)]
     assert not plan_moves(planner, placements, peers, RETURN_DELAY_S - 5).target_keys
     assert len(plan_moves(planner, placements, peers, RETURN_DELAY_S).target_keys) == 10

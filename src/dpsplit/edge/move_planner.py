@@ -34,6 +34,7 @@ RETURN_INTERVAL_S = 20.0
 # No device returns to an edge within this time of an excess there. A shared host's capacity varies by more than the
 # margin between spare capacity and an excess, so the same devices would move back and forth.
 RETURN_DELAY_S = 120.0
+_MIN_DELAYING_EXCESS_RATE = 1000  # frames/s; the few devices of a smaller excess return without that delay
 # Devices return at this fraction of their home edge's capacity per `_LISTING_DELAY_S`.
 _MAX_RETURN_FRACTION = 0.2
 # The length of the table from which a worker's sessions take their offers.
@@ -132,7 +133,9 @@ class MovePlanner:
         for worker in workers:
             if worker.spare_frame_rate < 0:
                 self._shed_excess(worker, own.name, available_rates, now_s)
-        self._excess_times_s.update((peer.name, now_s) for peer in peers if peer.excess_frame_rate)
+        for peer in peers:
+            if peer.excess_frame_rate >= _MIN_DELAYING_EXCESS_RATE:
+                self._excess_times_s[peer.name] = now_s
         if now_s >= self._returns_planned_at_s + _LISTING_DELAY_S:
             self._returns_planned_at_s = now_s
             self._return_devices(workers, peers, available_rates, now_s)
