@@ -97,7 +97,8 @@ Five rounds in synthetic fog lowered the first small network's loss by 4 to 5%, 
 | Also two projections and two upsamplings | 5,616 | 0.973, 0.971 |
 | **Also `motion_input`, `appearance` and `stem`** | 4,848 | 0.948, 0.948 |
 
-Fog changes the first layers' inputs. The price is a backward pass through the whole network, and 6% more coefficients in an upload.
+Fog changes the first layers' inputs. The price is a backward pass through the whole network: a frame's gradient takes 19 to 26 ms against the first network's 11 to 12, in three
+alternating runs, with under 10 MiB for either. An upload has 27,376 values in place of 26,064. The rounds' gain on real cameras was not measured.
 
 ## Privacy
 
