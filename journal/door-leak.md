@@ -120,7 +120,7 @@ These are screening figures of the linear classifier, with 100 heads, four clips
 
 - **Raised scores help the attacker with the video.** Faint boxes in a crowd appear and vanish with any change of the picture, and raising them releases that. So the remedy must apply only where it is needed. A person enters the background after half of the camera's uptime, or at most 150 s, so the presence is a running mean at first, with a time constant of 30 s later.
 - **Without that condition it also cost tracks:** 0.06 on `aisle`, where a shelf is a faint vehicle. With it, no score changes on 17 of 18 cameras. On `stroller`, where the camera moves through a crowd, some score is raised in 39% of the frames.
-- **The production audit,** with other secrets and both classifiers, has 2.2% ± 0.4 and 2.4% ± 0.6 on those two videos, so the goal of 2% is narrowly missed. A third video, which guided nothing, went from 4.7% to 2.3%, and the first one beside it from 6.3% to 2.2%. The corridor has 1.3%. The small network of a905d724 has 1.5% and 1.0%.
+- **The production audit,** with other secrets and both classifiers, has 2.2% ± 0.4 and 2.4% ± 0.6 on those two videos, so the goal of 2% is narrowly missed. A third video, which guided nothing, went from 4.7% to 2.3%, and the first one beside it from 6.3% to 2.2%. The corridor has 1.3%. The small network of a905d724 has 1.5% and 1.0%. That of 331a0bd5 has 1.1% and 1.3%, but its controls reach only 10% and 5%, so that run shows little.
 - The local result keeps the network's scores.
 - The audit now runs the network on an appearance's earlier frames too, since they decide the presence.
 

@@ -91,7 +91,7 @@ These are screening figures at 1 in 8, from cached detections of six real appear
 | The lower template and 6 added only for upright boxes | | 29% | 0.770 |
 | **The product:** 10 added for those, which also take no growth from their neighbours | | **28%** | **0.770** |
 
-The production audit then gave `known_secret` 24% at 1 in 4 and 26% at 1 in 8. The mean count errors at 1 / 2 / 4 / 8 are 8 / 8 / 8 / 9. The small network of a905d724 at 1 in 8 has 6% on `motorway`, 2% on `highway` and 48% on `bridge`.
+The production audit then gave `known_secret` 23% at the full rate, 24% at 1 in 4 and 26% at 1 in 8. `estimated_warp` had 7.5%, 10.6% and 7.5%; the second was not repeated. The mean count errors at 1 / 2 / 4 / 8 are 8 / 8 / 8 / 9. The small network of a905d724 at 1 in 8 has 6% on `motorway`, 2% on `highway` and 48% on `bridge`.
 
 - **Most of the leak was amplified, not seen.** A head moves its box by a fraction of a pixel, the template then has other samples, and seven searches in a row multiply the difference. The head's own pixels gave a third as much.
 - **The softer match is only for upright boxes.** For all boxes, it raised the count error of `highway` at 1 in 8 from 3% to 10%, probably since the shorter template also shortens the search, and those cars move down the picture.
