@@ -78,8 +78,11 @@ Processes now hold devices of all districts. A failed edge then sends a share of
 
 **The goal of 40 is met only while nothing but frames happens.** In the full fleet, 0.4% of the requests left after their round trip had passed, and 1.6% of the frames were interpreted. 0.6% were skipped, against 0.3% before, and those were 40% of all losses. They came in episodes, the largest on hosts whose hypervisor withheld CPU time, and in the first second, when all full devices start their networks. The priority of dense processes followed from that run. Its effect at that size is not in this file.
 
+**15,000 cameras on one machine are missed.** One run of `steady.toml` at 1a166c4c, shortened to 100 s, on 32 AMD EPYC virtual cores, had 45% on time against a goal of 99.9%, and no violation. It carried 218,000 frames/s at 99.4% in its sixth second. From about the tenth, when the first grants are renewed, the cores were saturated until the end: 52% of the frames were skipped, 17% of the others interpreted, a frame cost 178 microseconds, the edges' p99 was 46 to 62 ms, and 59,700 sessions were opened. 99% had a first session after 18 s.
+
 ## What stands in the way
 
+- **A saturated host does not recover.** Our reading of that run is a fourth feedback loop: late edges start trials and moves, whose interpreted events and calls keep the edges late. We did not profile it. The next steps are to compile overdue releases and trials, and to shed precomputed frames for the whole host, as `LoadShedder` does for full devices.
 - **A stall longer than the round trip still loses frames,** and now those of 400 cameras at once. A reply cannot be computed before its request has left.
 - **Calls are interpreted.** A renewal costs a device's process about 4 ms, a round's parameters 2.5 ms and a failover 4 ms. They come in bursts, since all devices start together.
 - **The start.** 3,200 devices took 19 and 28 s on four cores, which is 23 and 35 ms of CPU time each, servers included. The profile is flat: datagram calls have a fifth of a device's part, and TLS a fifth. 40,000 in 15 s on 32 cores would need 12 ms. The full fleet's 99% had a session after 24 s.
