@@ -26,8 +26,10 @@ Whatever is still lost, on the edge or on the network, shows as a jump of the se
 | Cameras; worker's load | Others on time; their p99 | Held releases refused | Stalled cameras on time, of a possible 75% |
 | --- | --- | --- | --- |
 | 2,400; 40% | 100%; 8 ms | None | 74.5% |
+| 2,800; 44% | 100%; 9 ms | None | 73.7% |
+| 3,800; 59% | 100%; 13 ms | None | 70.2% |
 | 2,400; 70%, with a test suite on the same cores | 96.8%; 49 ms | About half | 63.0% |
 
-In the first run, reading the burst of 11,000 releases took 16 ms, and running it 110 ms. Scanning the queue took 0.2 ms of each 1.4 ms pass, so we built no list per session. In the second run the worker became saturated, so it refused, and flagged, as designed.
+In the first run, reading the burst of 11,000 releases took 16 ms, and running it 110 ms. Scanning the queue took 0.2 ms of each 1.4 ms pass, so we built no list per session. In the last run the worker became saturated, so it refused, and flagged, as designed.
 
 **Tests.** `tests/edge/test_scheduling.py`, and `test_the_time_after_consecutive_lost_releases_is_flagged`.

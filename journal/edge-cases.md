@@ -39,7 +39,28 @@ One machine cannot generate three times a worker's capacity and leave room for t
 
 Workers now report every 0.25 s instead of 0.5, in the same message as the feed's command, and the plan follows each report. In the model, a hot district's first seconds went from 33, 62, 98% to 36, 88, 100%, with 290 cameras instead of 1,450.
 
-TABLE
+## The table of cases
+
+No quiet machine was available. **S** is three shared Xeon cores, with a few hundred cameras, at commits between the changes above. **L** is `experiments/edge/run_load_cases.sh` at fdf7a9af on a 32-core EPYC virtual machine whose host withheld 4 to 5 cores. There, several cases shared the machine, and most skipped 4 to 23% of their frames in the simulator, some even before their fault. Such a run shows only that no safety condition broke, and none did. Every cell is one run. Percentages are of all cameras' frames, by second.
+
+| Case and goal | S | L | Verdict |
+| --- | --- | --- | --- |
+| One edge dies: at most 3 frames lost, others above 99% | 400 cameras: 2 frames; 100%; standbys after 6.8 s | 2,000: 69% before the fault | Met on S |
+| Half of 24 die: 99% within 3 s, standbys within 10 s | | 2,400: 61, 77, 90, 98, 99.8%; 6.9 s; 1.4% skipped | 4 s, so missed; standbys met |
+| Three times an edge's capacity: 99% within 3 s, edge not emptied | 600, at over seven times: 33, 24, 28, 48, 82, 100%; the edge kept 90 of 7,700 frames/s; 12% skipped. 800, near its capacity: 94% at least, and it kept 6,600 of 9,600. | 2,850: no recovery in 14 s, 11% skipped | Missed |
+| All at 1.6 times: 90% of the capacity on time, under 1% late | 400: about 4,100 frames/s served and 3,160 on time; 12.6% late | The workers served only about 400 frames/s each, of 16,000 and of 9,700 | Missed |
+| That overload: under 0.1 sessions per camera and minute, 99% within 3 s of its end | No session; 98, 100% | 0.007; 98% after 6 s | Met on S |
+| Half of the replies late: the same | | 1,200: **0.70** sessions; 96, 100%; 18% skipped, and 71% late | Recovery met, sessions missed |
+| 30% stall: others above 99% | [100% at loads of 40 to 59%, 96.8% at 70%](bug-1031-stalled-backlog.md) | 4,000: 56% before the fault | Met at moderate load |
+| A slow host sheds its load | 300, with 65 ms more delay: 100% from the 12th second | 1,500: 87% before the fault | Met on S |
+| The cellular trace: within 2 points | 240: 94.9% of 94.2% allowed | 1,200: 94.3% of 93.8% | Met |
+| An address changes: at most 0.5 s | 400: 2 frames | 1,000: 18 frames, with 2% skipped at other times | Met on S |
+| A partition ends: 10 s | 300: 1 s | 2,400 and 24 edges: 1 s, 153 sessions in the run for about 60 cameras | Met |
+
+What we could not separate:
+
+- **The overload from its emulation.** A worker with 0.5 to 1.5 ms of every 10 runs with cold caches, and deadlines pass while it is stopped. With a whole core, [an overload](edge-scheduling.md#result) left 0.02% of the releases without a timely answer or refusal. But a host that takes most of an edge's CPU is a real case, and we do badly in it. One suspect is that a saturated worker refuses an expired release as `DEADLINE`, which starts no backoff, even if it arrived in time.
+- **The sessions under uniform delay from the simulator's lag.** Its processes were saturated, and a lag that hits one of two probes can win a trial. An earlier run with 600 cameras opened none.
 
 ## A cold start
 
@@ -52,17 +73,19 @@ A start made two calls to an accountant, with a commit each. An overloaded accou
 
 The curve flattens at 10 s, which is when the first cameras renew their grants of 30 s. This benchmark spends at the cap, so that is the worst case. A call costs an accountant 0.18 ms to open and 0.04 ms for the grant's signature, and about as much again in Python.
 
-COLD
+At full size, with 40,000 devices and three accountants on SQLite, **the goal of 15 s is missed**: 43% had a grant after 15 s, and 82% after 25 s. That was one run on machine L, whose load generators lagged by up to 12 s, so it is a lower bound. The accountants answered 2,500 calls/s of 7,100. In the full fleet, before and after this change, the last first session came after 21 and 26 s; the simulator starts only 32 devices of a process at a time.
 
 **The two TLS handshakes stay.** They fetch the fleet statement and the signed version, and a camera keeps both on its disk. So only a first boot makes them, or one after a new version, which needs the download anyway. The simulator's devices always boot for the first time. A datagram call that confirms unchanged weights would help only them, and a deployment that has never trained.
 
 ## The cost of a frame
 
-`benchmarks/edge_latency.py` now also holds as many standby sessions as cameras. All figures are from a shared Xeon, on which the same run took 11 to 19 microseconds in the worker, depending on its neighbours.
+`benchmarks/edge_latency.py` now also holds as many standby sessions as cameras. All figures are from a shared Xeon, on which the same run took 10 to 19 microseconds in the worker, depending on its neighbours.
 
 | Microseconds per frame | Workers | Control process |
 | --- | --- | --- |
 | 2,400 cameras on one worker, quiet neighbours | 11.2 | 1.3 |
+| 3,800 on one worker | 10.3 | 1.2 |
+| 1,700 on an edge with three workers, which shared a core | 17.1 | 2.3 |
 | 1,700 on two of three workers, under `perf` | 19.6 | 2.5 |
 | 1,200 simulated cameras with two feed services, on three busy cores | 25 | 8 |
 | The floor: system calls, cipher and a warm head | 10.2 | |
@@ -71,7 +94,7 @@ COLD
 | --- | --- | --- | --- | --- | --- |
 | | 53% | 21% | 13% | 8% | 5% |
 
-We found no change worth its price:
+The full fleet took 41, of which 7 in control processes, against a goal of 30. We found no change worth its price:
 
 | Idea | Measurement or estimate |
 | --- | --- |
