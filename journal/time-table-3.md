@@ -44,3 +44,57 @@ Of the 6.0 million frames that were not on time, 2.6 million timed out, 2.4 mill
 - **The new version's downloads pushed that host over.** Its district fell to 78% for 10 s, and the fleet opened 8,300 sessions. We first blamed cameras that leave "an edge that does not supply the version", but the logs date all of those to the start: edges reset a part of the first downloads, and each reset caused a move.
 - **The partitioned cameras** needed 19 s after their return, against L1's 10 s.
 - **The feed fell behind again,** although its benchmark now changes sessions. Each copy was one process at 1.15 cores, with 24,400 crossings a second and the new counts of tracks. The services refused 2,137 queries, missed 0.35% of the watched releases, and needed 90 s after the load. Every count was stored rightly.
+
+## The second run
+
+**The question.** Does an edge now shed the load that its host's network cannot carry, do four partitions keep the feed current, and do partitioned cameras return within 10 s? The run is the same scenario at commit 54ae23fa, on new hosts: the same 96 edge cores, 24 for the other servers, and 272 for devices. It cost 111 core-hours, because the servers compiled while the device hosts started, and the feed needed no time to catch up. The hypervisor withheld four times as much as in the first run, so the two runs do not isolate any one change. [The edges' cases](edge-cases.md), [the compiled links](compiled-links.md) and [the partitions](count-partitions.md) have what was measured by itself.
+
+**Outside faults, 99.05% of all frames were on time, and 98.07% in the worst district.** That meets the goals of 99% and 98% by a hair, in one run. With faults it was 98.7%. No safety condition was violated.
+
+| One frame, in ms | Median | 90% | Slowest 1% | Limit |
+| --- | --- | --- | --- | --- |
+| From the capture to the release | 26 | 26.5 | 28 | 11 |
+| On the network, in both directions | 47 | 57 | 82 | 42 |
+| On the edge | 3.5 | 5.5 | 17.5 | 0.02 |
+| **Capture to result** | **76** | **88** | **119** | **53** |
+
+| Phase | Half of the cameras | 90% | The last | Long tail |
+| --- | --- | --- | --- | --- |
+| First session, from the first device's start | 14.9 s | 26.8 s | 40.2 s | 13.4 s |
+| First on-time frame, from the first capture | 0.2 s | 0.2 s | 4.4 s | 4.2 s |
+| Upload, of the 1,500 invited | 305 s | 447 s | 486 s | 39 s |
+| New version in use, from its commit; the approval took 5 s | 19 s | 27 s | 39 s | 12 s |
+| A new standby, of the 4,051 cameras that lost a session with the killed edge | 1.9 s | 5.5 s | 7.3 s | 1.8 s |
+
+| Cores, averaged over the run | Computing | Tunnels and other kernel work | Withheld by the hypervisor | On disk | Idle |
+| --- | --- | --- | --- | --- | --- |
+| Edges, 96 | 17.6 in workers, 5.5 in control processes | 22 | 10.5 | 0.0 | 37 |
+| Device hosts, 272 | 28 precomputed, 75 full | 28 | 32 | 0.2 | 106 |
+| Other servers, 24 | Feed 3.5, store 2.7, accountants 1.1, coordinators 0.2 | 1.8 | 2.4 | 0.2 | 12 |
+
+| | Second table | First run | Second run | Goal |
+| --- | --- | --- | --- | --- |
+| On time outside faults: all; the worst district | 98.3%; 94.2% | 98.6%; 95.5% | 99.05%; 98.07% | 99%; 98% |
+| An edge's own processes, in microseconds per frame | 40 | 41 | 39 | 30 |
+| A precomputed device, in microseconds per frame | 243 | 54 | 48 | 40 |
+| Frames that the simulator skipped | 0.3% | 0.6% | 0.6% | |
+| Late results of full devices, in 10,000 | 27 | 20 | 110 | |
+| Sessions opened | 65,000 | 64,000 | 88,000 | |
+| Queries that the feed refused | 4,133 | 2,137 | 0 | 0 |
+| Recovery of the partitioned cameras | 16 s | 19 s | 2 s | 10 s |
+| The longest time without offloading while an edge worked (L5) | 4.7 s | 29 s | 25 s | 10 s |
+| Core-hours | 239 | 136 | 111 | 120 |
+
+### Why the last ones were last
+
+Of the 5.0 million frames that were not on time, 2.2 million were skipped by the simulator, 1.4 million timed out, and 1.1 million had no edge, most of them in the partition.
+
+- **Slow edge hosts shed their load.** The largest district's host lost 2.2 of its 8 cores to the hypervisor. Its edge went from 67,000 frames/s to 22,000 within 150 s, and the district had 98.6%. The worst district's host lost 2.6 of 5 cores, and served 3,600 frames/s. Both edges probably shed more than they had to, and those moves are a likely part of the additional sessions. No host is excluded from any figure.
+- **Slow device hosts.** The median one had 99.6%, and the worst 92.1%, with 1.5 cores withheld. Dense processes now outrank full devices, which is the likely reason for the full devices' later results, together with the hypervisor.
+- **L5 is missed in both runs, and we do not know why.** The report names neither the device nor the time. A skipped frame counts towards that wait, so a starved simulator process would do it, and so would a fault of the link.
+
+### What stands in the way
+
+1. The simulator's skipped frames are now the largest loss. Sessions, moves and renewals run in the interpreter, in processes of 400 devices.
+2. An edge takes 39 microseconds here and 11 to 19 on an idle host. Its control process has 9 of them, up from 7 with four times the feed services to answer.
+3. The 140 cores of the sizing page were not run. The edges' cores were 39% idle, and what saturated was one host's tunnel, which more cores do not help.
