@@ -57,7 +57,7 @@ That much Python in the service would delay the edges' reports, so child process
 
 ## The result
 
-Wall seconds of `benchmarks/count_queries.py`, with every answer checked. The two cores ran once, and the eight three times, at low priority beside the whole test suite at a load of 32 to 43. No idle machine was measured.
+Wall seconds of `benchmarks/count_queries.py`, with every answer checked. The two cores ran once, and the eight three times, at low priority beside the whole test suite at a load of 32 to 43.
 
 | Query | Aim | Two cores: command; API | Eight cores: command | Eight cores: API |
 | --- | --- | --- | --- | --- |
@@ -69,6 +69,20 @@ Wall seconds of `benchmarks/count_queries.py`, with every answer checked. The tw
 Only the camera's year through the API met its aim in every run. The months are 30 and over 300 times faster than the earlier estimates. The same queries took 1.4 times the processor time on eight cores as on two. Each of eight children pays for its own start, and the machine was contended; these two causes were not separated.
 
 Deriving one hour from its uncompressed minutes takes 49 s. Taking the cameras in the order of their rows did not help there, and was removed again.
+
+### On a quiet machine
+
+The same benchmark at c6966f36, three runs on eight cores of a 32-core AMD EPYC virtual machine. Only `benchmarks.camera_latency` ran beside it, on eight other cores. The processor differs too, so the gain is not that of the lower load alone.
+
+| Query | Aim | Command | API | The service's CPU |
+| --- | --- | --- | --- | --- |
+| A camera's year | 1.5 | **1.55**, 1.33, 1.31 | 0.59, 0.62, 0.56 | 2.9 to 3.8 |
+| A district's month | 3 | **3.59, 3.43, 3.18** | 2.63, 2.67, 2.42 | 15.6 to 18.0 |
+| The fleet's month | 8 | 5.24, 5.56, 6.05 | 4.96, 5.27, 5.31 | 31.7 to 36.8 |
+| The same without the open hour | | 4.02, 3.99, 4.43 | 3.39, 3.84, 3.33 | 18.9 to 21.1 |
+| The fleet's month, by district and day | | 6.32, 6.11, 6.37 | 5.67, 5.46, 5.21 | 35.7 to 37.5 |
+
+Bold times miss their aim. The API met all three aims in every run. The command missed a district's month in every run, and a camera's year in the first, which was the service's first query of counts. For both, its median was 0.7 to 0.8 s above the API's. Deriving an hour took 27.7 s, and the service ended with 893 MB resident.
 
 ## What stands in the way
 

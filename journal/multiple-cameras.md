@@ -70,7 +70,18 @@ Further variants ran once each, for 15 s on a busy Xeon.
 | **All at once, and 1.5 ms per other camera of the core allowed for results** | **98.1%** | 25 | 9 | 41 |
 | The same in the order of arrival | 91.2% | 117 | 41 | 51 |
 
-**The frames were not late: their timers were early.** The link measures a reply's time, and a frame's timer left 4 ms after that. Eight results that arrive together take about 6 ms, so the timer cut off a twelfth of them. The same allowance now also lowers the longest wait. Two more runs of the product had 94% and 55%. In the second, the host made a frame take 8.0 ms instead of 6.2, and most results timed out. Probably the cameras had declared themselves late, which the lower limit of the wait makes more likely. The change was not run on a quiet host. A queue spreads the medians, but each camera's wait covers its worst frame, and the worst gets worse. It is in `experiments/core_queue/core_queue.patch`.
+**The frames were not late: their timers were early.** The link measures a reply's time, and a frame's timer left 4 ms after that. Eight results that arrive together take about 6 ms, so the timer cut off a twelfth of them. The same allowance now also lowers the longest wait. Two more runs of the product had 94% and 55%. In the second, the host made a frame take 8.0 ms instead of 6.2, and most results timed out. Probably the cameras had declared themselves late, which the lower limit of the wait makes more likely. A queue spreads the medians, but each camera's wait covers its worst frame, and the worst gets worse. It is in `experiments/core_queue/core_queue.patch`.
+
+## On a quiet machine
+
+The command of the first table at c6966f36, with and without `--in-phase` in alternation. Each run had 2,400 frames in 20 s, on a 32-core AMD EPYC virtual machine. The device had two cores, and the servers and streams six. Only `benchmarks.count_queries` ran beside them, on eight other cores, for the first 283 of 350 s.
+
+| Phase | On time | Median, ms | `device_overloaded` | `timeout` | CPU ms per frame: cameras + link | MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| Any | 99.58, 99.46, 99.92% | 119, 135, 123 | 10, 13, 2 | 0, 0, 0 | 5.1 to 5.8 + 1.2 | 351, 351, 373 |
+| In phase | 99.21, 99.75, **97.08%** | 139, 139, 139 | 10, 3, 66 | 9, 3, 4 | 5.3 to 5.5 + 0.9 | 418, 356, 389 |
+
+In phase, the goal of 99% was met in two of three runs. The third lost its frames to `device_overloaded` at the same mean CPU time, and the cause was not investigated. No `offloaded` result came later than 150 ms after its frame's first byte; one other result of the 14,400 did. On the busy Xeon, the runs in phase had 98%, 94% and 55%, and one run in any phase 99.3%, in 347 to 377 MiB.
 
 ## What stands in the way
 
