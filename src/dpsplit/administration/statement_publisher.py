@@ -27,6 +27,7 @@ from dpsplit.protocol.fleet_statement import (
     encode_device_keys,
     sign_fleet_statement,
 )
+from dpsplit.protocol.groups import GroupTable
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import Trust
 from dpsplit.store import statement_records
@@ -57,6 +58,7 @@ class StatementChange(NamedTuple):
     is_forced: bool = False  # sign a new statement even if it changes nothing
     credential_number: int = 0
     key_set_id: bytes = b""
+    change_groups: Callable[[GroupTable], bytes] = lambda table: table.content  # returns the new table
     # Raises to refuse the change. It runs whenever `runtime.fleet` holds the statement that a commit will replace.
     check_previous: Callable[[], None] = lambda: None
 
@@ -219,6 +221,7 @@ def sign_successor(
     servers = change.servers or previous.servers or list_configured_addresses(runtime.configuration)
     earlier_servers = dict.fromkeys(previous.retired_servers + previous.servers + change.retired_servers)
     revoked_devices = encode_device_keys(device_keys)
+    groups = change.change_groups(fleet.groups)
     device_view = replace(
         previous,
         deployment_id=credentials.trust.deployment_id,
@@ -234,6 +237,8 @@ def sign_successor(
         revoked_devices_digest=hashlib.sha256(revoked_devices).digest(),
         is_offloading_stopped=_choose_value(change.is_offloading_stopped, previous.is_offloading_stopped),
         is_training_paused=_choose_value(change.is_training_paused, previous.is_training_paused),
+        groups_digest=hashlib.sha256(groups).digest(),
+        has_paused_group=GroupTable(groups).has_pause,
     )
     min_number = _compute_min_number(restore_version)
     is_stored = stored.signed == fleet.signed and previous.number > min_number
@@ -249,7 +254,8 @@ def sign_successor(
     # After a restore, a device may hold a lost statement that differs from `previous`.
     concerns_devices = device_view != previous or not is_stored
     statement = replace(statement, number=number, device_number=number if concerns_devices else previous.device_number)
-    return sign_fleet_statement(statement, revoked_devices, credentials.private_key, credentials.certificate_der)
+    signed = sign_fleet_statement(statement, revoked_devices, credentials.private_key, credentials.certificate_der)
+    return replace(signed, groups=groups)
 
 
 def is_possible_successor(earlier_number: int, number: int) -> bool:

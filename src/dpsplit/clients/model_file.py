@@ -25,8 +25,8 @@ class StoredModel(Struct, frozen=True):
     format_version: Literal[1, 2] = 2
 
 
-def read_model_file(runtime: Runtime) -> StoredModel:
-    return decode_message(read_bounded_file(runtime.data_directory / MODEL_FILE_NAME, 2 * MAX_MODEL_BYTES), StoredModel)
+def read_model_file(runtime: Runtime, file_name: str = MODEL_FILE_NAME) -> StoredModel:
+    return decode_message(read_bounded_file(runtime.data_directory / file_name, 2 * MAX_MODEL_BYTES), StoredModel)
 
 
 class ModelFileWriter:
@@ -51,9 +51,12 @@ class ModelFileWriter:
 
 
 async def write_model_file(
-    runtime: Runtime, stored: StoredModel, on_written: Callable[[], None] = lambda: None
+    runtime: Runtime,
+    stored: StoredModel,
+    on_written: Callable[[], None] = lambda: None,
+    file_name: str = MODEL_FILE_NAME,
 ) -> None:
-    path = runtime.data_directory / MODEL_FILE_NAME
+    path = runtime.data_directory / file_name
     try:
         await asyncio.to_thread(path.parent.mkdir, parents=True, exist_ok=True)
         await asyncio.to_thread(write_file_atomically, path, encode_message(stored), on_written)

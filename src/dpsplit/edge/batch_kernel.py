@@ -37,6 +37,11 @@ class BatchArrays(NamedTuple):
 
 
 @compile_inline
+def _is_stopped(arrays: BatchArrays, entry: Record) -> bool:
+    return bool(arrays.announcement[0].is_offloading_stopped or arrays.scheduler.sessions[entry.session_id].is_paused)
+
+
+@compile_inline
 def _check_entry(arrays: BatchArrays, slot: int, now_s: float) -> None:
     """Leave only a valid release waiting."""
     queue = arrays.scheduler.queue
@@ -50,7 +55,7 @@ def _check_entry(arrays: BatchArrays, slot: int, now_s: float) -> None:
         add_event(queue, request_queue.TAKEOVER_EVENT, slot)
     if is_valid and not is_release and entry.body_bytes:
         add_event(queue, request_queue.MESSAGE_EVENT, slot)
-    set_status(entry, Status.STOPPED.value if arrays.announcement[0].is_offloading_stopped else status)
+    set_status(entry, Status.STOPPED.value if _is_stopped(arrays, entry) else status)
     if not is_valid or (is_release and entry.status != Status.OK.value):
         add_event(queue, request_queue.REFUSAL_EVENT, slot)
     elif is_release:
@@ -117,7 +122,7 @@ def start_batch(
         entry = queue.entries[slot]
         if entry.key_number != arrays.secure.peers[entry.session_id].key_number:
             entry.state = request_queue.DROPPED
-        elif arrays.announcement[0].is_offloading_stopped:
+        elif _is_stopped(arrays, entry):
             set_status(entry, Status.STOPPED.value)
     datagram_count, has_more = batch_socket.receive_datagrams(arrays.secure.socket)
     request_count = _queue_requests(arrays, datagram_count, now_s, wall_time_s)
@@ -156,7 +161,7 @@ def _add_reply(arrays: BatchArrays, entry: Record, header: Record, latency_ms: i
     reply.status = entry.status
     reply.edge_latency_ms = latency_ms
     reply.covered_total = session.covered_total
-    reply.latest_version = announcement.latest_version
+    reply.latest_version = session.pinned_version if session.pinned_version else announcement.latest_version
     reply.invited_round = session.invited_round
     reply.edge_state = EdgeState.STOPPING.value if announcement.is_edge_stopping else session.edge_state
     reply.statement_number = announcement.statement_number

@@ -40,6 +40,7 @@ class ModelCache:
         self._on_model = on_model
         self._serving: OfferedModel | None = None
         self._parent: OfferedModel | None = None
+        self.pinned_offers: dict[int, OfferedModel] = {}  # by version; `PinnedModels` sets them
         self._parent_version = self._registry_version = self._held_serial = 0
         self._unverified_version = 0  # the last version with an approval, unless the configured key has signed that
         self._transfers = ModelTransfers()
@@ -70,8 +71,11 @@ class ModelCache:
     async def get_model(self, caller: Identity, request: GetModelRequest) -> GetModelResponse:
         """Continue the request's transfer if it is still held, and otherwise start one."""
         if not self._transfers.has_transfer(digest := request.transfer_digest):
-            offer = self._get_offer(self._parent if request.is_parent else self._serving, request.minimum_version)
-            if request.held_approval and not request.is_parent:
+            if request.is_parent:
+                offer = self._get_offer(self._parent, request.minimum_version)
+            else:
+                offer = self.get_detection_offer(caller, request.minimum_version)
+            if request.held_approval and not request.is_parent and offer is self._serving:
                 self._held_serial = max(self._held_serial, self._verify_serial(request.held_approval))
             digest = await self._transfers.start_transfer(offer, request.cached_digest)
         return self._transfers.get_part(digest, request)
@@ -104,9 +108,15 @@ class ModelCache:
                 return verify_approval(approval, bytes.fromhex(settings.public_key)).serial
         return 0
 
-    def check_version(self, minimum_version: int) -> None:
-        """Raise UnavailableError unless the edge serves a model of at least `minimum_version`."""
-        self._get_offer(self._serving, minimum_version)
+    def get_detection_offer(self, caller: Identity, minimum_version: int) -> OfferedModel:
+        """Return the version of the caller's group, or else the serving one. Raise UnavailableError if it is absent."""
+        is_device = caller.role is Role.DEVICE
+        if is_device and (version := self._runtime.fleet.find_pinned_version(caller.name, minimum_version)):
+            if version in self.pinned_offers:
+                return self.pinned_offers[version]
+            if version != self.latest_version:
+                raise UnavailableError(f"this edge lacks version {version}, which the group of {caller.name} has")
+        return self._get_offer(self._serving, minimum_version)
 
     def _get_offer(self, offer: OfferedModel | None, minimum_version: int) -> OfferedModel:
         if offer is None or offer.number < minimum_version:
@@ -124,7 +134,7 @@ class ModelCache:
                 await self._load_serving_model()
                 self.dependency.record_success()
                 if self._parent_version > (self._parent.number if self._parent else 0):
-                    self._parent = await self._fetch_offer(self._parent_version, None)
+                    self._parent = await self.fetch_offer(self._parent_version, None)
             except DpsplitError as error:
                 self.dependency.record_failure(error)
                 if not self.dependency.has_answered:
@@ -145,7 +155,7 @@ class ModelCache:
             if not is_rotating or await self._registry.get_signed_version(serving.version) == self._serving.version:
                 return
         if serving.version >= self.latest_version:
-            await self._serve_offer(await self._fetch_offer(serving.version, serving.approval), is_new=True)
+            await self._serve_offer(await self.fetch_offer(serving.version, serving.approval), is_new=True)
 
     async def load_from_peer(self, peer: Endpoint) -> None:
         """Serve the later version of another edge. That edge is not trusted, so the approval is checked too."""
@@ -154,7 +164,7 @@ class ModelCache:
             request = download.build_request(self.latest_version + 1)
             response = download.add_part(await self._runtime.client.call_method(peer, GET_MODEL, request))
         stored = StoredModel(response.version, response.content, response.approval)
-        offer = await asyncio.to_thread(self._verify_offer, stored)
+        offer = await asyncio.to_thread(self.verify_offer, stored)
         check_approval(self._runtime.configuration, offer.model.digest, offer.approval)
         if offer.number > self.latest_version:
             await self._serve_offer(offer, is_new=True)
@@ -162,7 +172,7 @@ class ModelCache:
     async def _load_stored_model(self) -> None:
         """An edge that restarts while no coordinator answers serves the version on its disk."""
         try:
-            offer = self._verify_offer(await asyncio.to_thread(read_model_file, self._runtime))
+            offer = self.verify_offer(await asyncio.to_thread(read_model_file, self._runtime))
             await self._serve_offer(offer, is_new=False)
             self.dependency.has_answered = True
         except FileNotFoundError:
@@ -170,7 +180,7 @@ class ModelCache:
         except (OSError, ValueError, DpsplitError) as error:
             _logger.debug("the stored model is ignored: %s", error)
 
-    def _verify_offer(self, stored: StoredModel) -> OfferedModel:
+    def verify_offer(self, stored: StoredModel) -> OfferedModel:
         statement = self._registry.verify_version(stored.version)
         if hashlib.sha256(stored.content).digest() != statement.digest:
             raise InvalidInputError(f"version {statement.version} does not have its signed digest")
@@ -199,7 +209,7 @@ class ModelCache:
                 self._requested_prefixes.discard(digest_prefix)
                 self._next_request_at_s = time.monotonic() + _REQUESTED_LOAD_INTERVAL_S
 
-    async def _fetch_offer(self, version: int, approval: Signed | None) -> OfferedModel:
+    async def fetch_offer(self, version: int, approval: Signed | None) -> OfferedModel:
         statement = self._registry.verify_version(signed := await self._registry.get_signed_version(version))
         return OfferedModel(statement.version, signed, approval, await self._fetch_model(statement))
 

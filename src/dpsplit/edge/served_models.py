@@ -29,8 +29,8 @@ class ServedModels:
     def add_model(self, model: LoadModel) -> None:
         """Beyond `MAX_MODEL_COUNT`, drop the model that was added first, unless it is the latest version."""
         models = self.commands
-        models.pop(model.digest_prefix, None)
-        models[model.digest_prefix] = model
+        earlier = models.pop(model.digest_prefix, model)  # a group can have an earlier version of the same weights
+        models[model.digest_prefix] = model if model.version >= earlier.version else earlier
         if len(models) > MAX_MODEL_COUNT:
             latest_prefix = max(models, key=lambda prefix: models[prefix].version)
             del models[next(prefix for prefix in models if prefix != latest_prefix)]

@@ -17,6 +17,7 @@ from dpsplit.edge.federation import EdgeFederation
 from dpsplit.edge.metrics import EdgeCollector
 from dpsplit.edge.missed_statement import MissedStatement
 from dpsplit.edge.model_cache import ModelCache
+from dpsplit.edge.pinned_models import PinnedModels
 from dpsplit.edge.reporting.edge_feed import EdgeFeed
 from dpsplit.edge.worker_pool import WorkerPool
 from dpsplit.protocol import budget_messages, messages
@@ -59,6 +60,7 @@ class _Edge:
         )
         self._feed = EdgeFeed(runtime)
         self._models: ModelCache = self._federation.models
+        self._pinned_models = PinnedModels(runtime, self._models, pool.load_pinned_models)
         self._balancer = Balancer(runtime, pool, self._models)
 
     async def serve_forever(self) -> None:
@@ -91,7 +93,7 @@ class _Edge:
     async def _follow_models(self) -> None:
         while len(self._pool.list_serving_workers()) < self._pool.worker_count:  # noqa: ASYNC110
             await asyncio.sleep(_START_POLL_INTERVAL_S)
-        await self._models.follow_registry()
+        await run_concurrently(self._models.follow_registry(), self._pinned_models.follow_groups())
 
     async def _balance_when_ready(self) -> None:
         """An edge also starts, unhealthy, with a version that it cannot run, so that an operator can replace that."""
@@ -103,6 +105,7 @@ class _Edge:
     def _list_problems(self) -> list[Problem]:
         descriptions = [*self._pool.list_problems(), *self._pool.statistics.list_problems(), self._feed.problem]
         descriptions.append(self._models.describe_approval_problem())
+        descriptions.append(self._pinned_models.problem)
         descriptions.append(self._missed_statement.find_problem())
         dependencies = self._policy_dependency, self._models.dependency
         return [*map(Problem, filter(None, descriptions)), *filter(None, map(Dependency.find_problem, dependencies))]
@@ -133,7 +136,7 @@ class _Edge:
         if grant.key.expires_at_s < time.time():
             raise PermissionDeniedError(f"the certificate that the grant of {caller.name} names has expired")
         device = dataclasses.replace(caller, expires_at_s=grant.key.expires_at_s)
-        self._models.check_version(request.minimum_version)
+        self._models.get_detection_offer(caller, request.minimum_version)
         if request.is_optional and self._balancer.is_outdated():
             description = self._describe_problems() or "another edge serves a later version"
             raise NoSpareCapacityError(f"the edge {self._runtime.name} is unhealthy: {description}")

@@ -5,7 +5,7 @@ import time
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.edge.worker_messages import AddSession, SetAdvertisement
+from dpsplit.edge.worker_messages import AddSession, SetAdvertisement, SetGroupStates
 from dpsplit.protocol.datagrams import NO_EDGE_KEY, STANDBY_HEARTBEAT_INTERVAL_S, EdgeState
 
 MAX_SESSION_COUNT = 2**14
@@ -26,10 +26,12 @@ _RECORD_DTYPE = np.dtype(
         ("is_standby", np.bool_),  # it reserves no capacity, until a request with an epoch ends that state
         ("is_from_other_district", np.bool_),
         ("has_request", np.bool_),
+        ("is_paused", np.bool_),
         ("edge_state", np.uint8),
         ("offered_edge_key", np.uint32),
         ("late_percent", np.uint8),  # as the device last stated it
         ("invited_round", np.uint32),
+        ("pinned_version", np.uint32),
         ("epoch", np.uint32),  # 0 until the device gives its counting to this session
         ("request_count", np.int32),  # in the current rate window
         ("covered_total", np.uint64),
@@ -72,6 +74,8 @@ class SessionTable:
         record["is_open"], record["is_standby"] = True, command.is_standby
         record["is_from_other_district"], record["fps"] = command.is_from_other_district, command.camera.fps
         record["covered_total"], record["invited_round"] = command.covered_total, command.invited_round
+        record["is_paused"] = command.group_state.is_paused
+        record["pinned_version"] = command.group_state.pinned_version
         record["last_seen_s"] = record["start_s"] = time.monotonic()
         record["last_release_s"] = record["deadline_offset_s"] = -np.inf
         record["sequence_bits"] = 1  # sequences start at 1
@@ -127,6 +131,11 @@ class SessionTable:
             reason, time_s = self._idle_reasons[session_id]
             reasons[session_id] = reason if time_s > self.records["last_release_s"][session_id] else _UNKNOWN_REASON
         return reasons
+
+    def set_group_states(self, command: SetGroupStates) -> None:
+        self.records["is_paused"][command.session_ids] = [state.is_paused for state in command.states]
+        self.records["pinned_version"][command.session_ids] = [state.pinned_version for state in command.states]
+        self.records["is_from_other_district"][command.session_ids] = command.are_from_other_district
 
     def set_advertisement(self, command: SetAdvertisement) -> None:
         session_ids, records = self.list_session_ids(), self.records

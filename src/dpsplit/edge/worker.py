@@ -142,6 +142,8 @@ class Worker:
                 spends[command.session_id] = max(int(spends[command.session_id]), command.cumulative_spend)
             case worker_messages.SetInvitations():
                 self._table.records["invited_round"][command.session_ids] = command.round_numbers
+            case worker_messages.SetGroupStates():
+                self._table.set_group_states(command)
             case worker_messages.LoadModel():
                 self.service.add_model(command)
             case worker_messages.SetAnnouncement():

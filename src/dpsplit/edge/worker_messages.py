@@ -17,6 +17,13 @@ class Start(Struct):
     trust: Trust
 
 
+class GroupState(Struct, frozen=True, array_like=True):
+    """What the device's groups change in the replies of its session."""
+
+    is_paused: bool = False
+    pinned_version: int = 0  # announced in place of the serving version, unless it is 0
+
+
 class AddSession(Struct):
     session_id: int
     key: bytes
@@ -27,6 +34,7 @@ class AddSession(Struct):
     is_from_other_district: bool
     invited_round: int
     is_standby: bool = False
+    group_state: GroupState = GroupState()
 
 
 class RemoveSessions(Struct):
@@ -43,6 +51,12 @@ class RaiseSpend(Struct):
 class SetInvitations(Struct):
     session_ids: list[int]
     round_numbers: list[int]
+
+
+class SetGroupStates(Struct):
+    session_ids: list[int]
+    states: list[GroupState]
+    are_from_other_district: list[bool]
 
 
 class LoadModel(Struct, frozen=True):
@@ -76,6 +90,7 @@ Command = (
     | RemoveSessions
     | RaiseSpend
     | SetInvitations
+    | SetGroupStates
     | LoadModel
     | SetAnnouncement
     | SetAdvertisement

@@ -5,7 +5,7 @@ import collections
 import logging
 import secrets
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 from typing import NamedTuple
 
 import msgspec
@@ -20,7 +20,7 @@ from dpsplit.edge.release_statistics import ReleaseStatistics
 from dpsplit.edge.reporting.exchange import FeedCommand
 from dpsplit.edge.served_models import ServedModels
 from dpsplit.edge.worker_client import WorkerClient, spawn_worker
-from dpsplit.edge.worker_messages import LoadModel
+from dpsplit.edge.worker_messages import GroupState, LoadModel
 from dpsplit.edge.worker_state import MAX_STALL_S, WorkerState
 from dpsplit.privacy.profiles import PROFILE_EPSILONS, get_profile
 from dpsplit.protocol.budget_messages import Grant
@@ -50,6 +50,9 @@ class _Assignment(NamedTuple):
     key_digest: bytes
     max_update_cost: int
     expires_at_s: float  # of the device's certificate
+    configured_home_edge: str
+    minimum_version: int
+    group_state: GroupState
 
 
 class _Run(NamedTuple):
@@ -80,6 +83,7 @@ class WorkerPool:
         self._models = ServedModels()
         self._feed_answers: list[asyncio.Future[bytes]] = []
         self._model_lock = asyncio.Lock()
+        self._pinned_versions: Collection[int] = ()  # of groups, which the workers can run
         self._announcement = worker_messages.SetAnnouncement(latest_version=0, is_offloading_stopped=False)
 
     async def run_workers(self) -> None:
@@ -96,7 +100,9 @@ class WorkerPool:
     def get_update_limits(self) -> dict[str, int]:
         """Return the most that each device would pay for an upload, which is 0 if it cannot make one."""
         return {
-            name: 0 if item.worker.report.idle_reasons.get(name) == NO_VIDEO_REASON else item.max_update_cost
+            name: 0
+            if item.group_state.is_paused or item.worker.report.idle_reasons.get(name) == NO_VIDEO_REASON
+            else item.max_update_cost
             for name, item in self._assignments.items()
         }
 
@@ -128,6 +134,9 @@ class WorkerPool:
         is_primary = previous and previous.session_id not in previous.worker.standby_session_ids
         if request.is_standby and is_primary:  # the device may have opened it after sending this request
             raise UnavailableError(f"the edge {self._runtime.name} holds the primary session of {device.name}")
+        configured_home_edge = request.home_edge
+        home_edge, group_state = self._resolve_groups(device.name, configured_home_edge, request.minimum_version)
+        request = msgspec.structs.replace(request, home_edge=home_edge)
         worker = self._select_worker(request)
         session_id = worker.allocate_session_id(device.name, request)
         key = secrets.token_bytes(32)
@@ -135,7 +144,15 @@ class WorkerPool:
             self._close_sessions([device.name])
         max_update_cost = _MAX_UPDATE_COSTS.get(request.camera.profile, 0) if request.joins_rounds else 0
         self._assignments[device.name] = _Assignment(
-            worker, session_id, grant.incarnation, device.key_digest, max_update_cost, device.expires_at_s
+            worker,
+            session_id,
+            grant.incarnation,
+            device.key_digest,
+            max_update_cost,
+            device.expires_at_s,
+            configured_home_edge,
+            request.minimum_version,
+            group_state,
         )
         command = worker_messages.AddSession(
             session_id=session_id,
@@ -147,6 +164,7 @@ class WorkerPool:
             is_from_other_district=request.home_edge != self._runtime.name,
             invited_round=invited_round,
             is_standby=request.is_standby,
+            group_state=group_state,
         )
         self._session_runs.setdefault(worker, {})[session_id] = _Run(grant.restore_version, grant.incarnation)
         try:
@@ -167,6 +185,17 @@ class WorkerPool:
 
     async def load_model(self, version: int, model: Model) -> None:
         """Announce the version to devices only after every serving worker can run it."""
+        await self._add_model(version, model)
+        self._update_announcement(latest_version=max(self._announcement.latest_version, version))
+
+    async def load_pinned_models(self, models: Mapping[int, Model]) -> None:
+        """Announce each version to the devices of its groups only."""
+        for version, model in models.items():
+            await self._add_model(version, model)
+        self._pinned_versions = set(models)
+        self._apply_groups()
+
+    async def _add_model(self, version: int, model: Model) -> None:
         check_model_format(model)
         async with self._model_lock:
             command = LoadModel(version, get_digest_prefix(model.digest), model.spec)
@@ -174,12 +203,36 @@ class WorkerPool:
             if None not in await asyncio.gather(*calls, return_exceptions=True):
                 raise UnavailableError(f"no worker has loaded version {version} yet")
             self._models.add_model(command)
-        self._update_announcement(latest_version=max(self._announcement.latest_version, version))
 
     def apply_statement(self, statement: FleetStatement) -> None:
         self._update_announcement(
             is_offloading_stopped=statement.is_offloading_stopped, statement_number=statement.device_number
         )
+        self._apply_groups()
+
+    def _resolve_groups(self, device_id: str, home_edge: str, minimum_version: int) -> tuple[str, GroupState]:
+        """Return the device's home edge, which is `home_edge` unless a group has another, and its session's state."""
+        fleet = self._runtime.fleet
+        settings = fleet.groups.find_settings(device_id)
+        version = settings.version and fleet.find_pinned_version(device_id, minimum_version)
+        is_announced = version in self._pinned_versions or version <= self._announcement.latest_version
+        return settings.home_edge or home_edge, GroupState(settings.is_paused, version if is_announced else 0)
+
+    def _apply_groups(self) -> None:
+        commands = {worker: worker_messages.SetGroupStates([], [], []) for worker in self._workers.values()}
+        for device_id, item in self._assignments.items():
+            home_edge, state = self._resolve_groups(device_id, item.configured_home_edge, item.minimum_version)
+            placement = item.worker.placements[item.session_id]
+            if (home_edge, state) != (placement.home_edge, item.group_state):
+                placement.home_edge = home_edge
+                self._assignments[device_id] = item._replace(group_state=state)
+                command = commands[item.worker]
+                command.session_ids.append(item.session_id)
+                command.states.append(state)
+                command.are_from_other_district.append(home_edge != self._runtime.name)
+        for worker, command in commands.items():
+            if command.session_ids:
+                worker.client.send_command(command)
 
     def announce_stop(self) -> None:
         self._update_announcement(is_edge_stopping=True)

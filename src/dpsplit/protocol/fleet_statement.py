@@ -18,6 +18,7 @@ from msgspec import Meta, Struct
 
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
 from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.groups import MAX_TABLE_BYTES
 from dpsplit.protocol.identity import Identity, Role, read_identity
 from dpsplit.protocol.messages import Count, Digest, Empty, Name
 from dpsplit.protocol.method import Method
@@ -27,7 +28,7 @@ MAX_REVOKED_CREDENTIAL_COUNT = 1000  # every device and every trust file holds t
 MAX_REVOKED_DEVICE_COUNT = 200_000  # the whole statement must fit into one store transaction
 MAX_BODY_BYTES = 2**19
 _DIGEST_BYTES = 32
-MAX_STATEMENT_BYTES = MAX_BODY_BYTES + MAX_REVOKED_DEVICE_COUNT * _DIGEST_BYTES + 2**13
+MAX_STATEMENT_BYTES = MAX_BODY_BYTES + MAX_REVOKED_DEVICE_COUNT * _DIGEST_BYTES + MAX_TABLE_BYTES + 2**13
 _NUMBERS_PER_CERTIFIED_S = 2**28
 _SIGNATURE_PREFIX = b"dpsplit/1/FleetStatement/"
 _ECDSA = ec.ECDSA(hashes.SHA256())
@@ -60,11 +61,14 @@ class FleetStatement(Struct, frozen=True, kw_only=True):
     # The latest step of a rotation: the number of its credentials, and the identifier of that rotation's new keys.
     credential_number: Count = 0
     key_set_id: bytes = b""
+    groups_digest: Digest = hashlib.sha256().digest()  # of `SignedFleetStatement.groups`
+    has_paused_group: bool = False
 
     def is_stricter(self, earlier: "FleetStatement") -> bool:
-        """Return whether this statement stops offloading, or may revoke a key, where `earlier` does not."""
+        """Return whether this statement may stop, pause or revoke a camera or a key that `earlier` does not."""
         return (
             self.is_offloading_stopped > earlier.is_offloading_stopped
+            or (self.has_paused_group and self.groups_digest != earlier.groups_digest)
             or self.revoked_devices_digest != earlier.revoked_devices_digest
             or not set(self.revoked_credential_keys) <= set(earlier.revoked_credential_keys)
         )
@@ -75,6 +79,7 @@ class SignedFleetStatement(Struct, frozen=True):
     certificate: Annotated[bytes, Meta(max_length=4096)] = b""  # the signing operator's, in DER
     signature: Annotated[bytes, Meta(max_length=128)] = b""
     revoked_devices: bytes = b""  # concatenated key digests, which a device's copy omits
+    groups: bytes = b""  # a result of `groups.encode_table`, which a device's copy omits too
 
     def decode_body(self) -> FleetStatement:
         return _decode_body(self.body)

@@ -25,6 +25,7 @@ from dpsplit.protocol.fleet_statement import (
     compute_max_number,
     verify_signer,
 )
+from dpsplit.protocol.groups import GroupTable
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.transport.credentials import Credentials
 
@@ -58,6 +59,7 @@ class FleetState:
         self.statement = FleetStatement()
         self.revoked_credential_keys = self._trusted_revocations = credentials.trust.revoked_key_digests
         self.revoked_device_keys: frozenset[bytes] = frozenset()  # empty on a device
+        self.groups = GroupTable()  # empty on a device
         self.current = asyncio.Event()  # set once the store, or a server that is current, has replied
         self.source_error = "no answer yet"  # why the latest poll of the role nearer to the store failed, or ""
         self.reported_number: int | None = None
@@ -76,6 +78,12 @@ class FleetState:
     def is_revoked(self, identity: Identity) -> bool:
         keys = self.revoked_device_keys if identity.role is Role.DEVICE else self.revoked_credential_keys
         return identity.is_listed(keys)
+
+    def find_pinned_version(self, device_id: str, held_version: int) -> int:
+        """Return the version of the device's group, or 0 if it has none, has passed it, or must no longer use it."""
+        version = self.groups.find_settings(device_id).version
+        is_valid = version >= max(1, held_version) and self.groups.serials[version] >= self.min_approval_serial
+        return version if is_valid else 0
 
     def add_listener(self, listener: Callable[[], None]) -> None:
         """Call `listener` after each change of the statement."""
@@ -146,6 +154,9 @@ class FleetState:
         is_complete = hashlib.sha256(signed.revoked_devices).digest() == statement.revoked_devices_digest
         if not is_complete and self._credentials.identity.role is not Role.DEVICE:
             raise InvalidInputError("the list of revoked devices does not match the fleet statement")
+        has_own_groups = hashlib.sha256(signed.groups).digest() == statement.groups_digest
+        if not has_own_groups and (signed.groups or self._credentials.identity.role is not Role.DEVICE):
+            raise InvalidInputError("the table of groups does not match the fleet statement")
         return statement
 
     def _apply_statement(self, signed: SignedFleetStatement, statement: FleetStatement) -> None:
@@ -157,6 +168,8 @@ class FleetState:
                 _append_keys(omitted.credential_keys, new_credential_keys, MAX_REVOKED_CREDENTIAL_COUNT),
                 _append_keys(omitted.device_keys, self.revoked_device_keys - device_keys, MAX_REVOKED_DEVICE_COUNT),
             )
+        if signed.groups != self.groups.content:
+            self.groups = GroupTable(signed.groups)
         self.signed, self.statement = signed, statement
         self.revoked_credential_keys = self._trusted_revocations.union(credential_keys, omitted.credential_keys)
         self.revoked_device_keys = device_keys.union(omitted.device_keys) if omitted.device_keys else device_keys

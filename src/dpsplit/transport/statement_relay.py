@@ -50,7 +50,7 @@ _logger = logging.getLogger(__name__)
 async def serve_statement(fleet: FleetState, caller: Identity, request: StatementRequest) -> StatementResponse:
     signed = fleet.signed if fleet.statement.number >= request.min_number else None
     if signed and caller.role is Role.DEVICE:
-        signed = replace(signed, revoked_devices=b"")
+        signed = replace(signed, revoked_devices=b"", groups=b"")
     return StatementResponse(fleet.statement.number, fleet.current.is_set(), signed)
 
 
