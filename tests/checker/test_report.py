@@ -252,6 +252,7 @@ def test_lost_frame_counts_for_one_of_two_overlapping_faults(script):
         ([EDGE_KILL], Reason.STARTING, 12),
         ([EDGE_KILL], Reason.BUDGET_UNAVAILABLE, 0),
         ([EDGE_KILL, FaultRecord("pause", "edge", ["edge-1"], 15, 22, 1)], Reason.EDGE_UNREACHABLE, 7),
+        ([FaultRecord("kill", "edge", ["edge-0", "edge-1"], 15, 20, [0, 1])], Reason.EDGE_UNREACHABLE, 7),
         ([FaultRecord("partition", "device", ["camera-0"], 15, 16, 0)], Reason.EDGE_UNREACHABLE, 11),
     ],
 )
@@ -286,6 +287,15 @@ def test_page_header_is_green_only_without_a_crash_or_a_missed_goal(script, cras
     assert re.findall(r'class="status (\w+)"', page.partition("</h1>")[0]) == expected_statuses
     assert "mAP50 of each model version" not in page
     assert "at 1 frames/s, rounded up" in page
+
+
+def test_report_explains_the_longest_wait(script):
+    script.faults.append(EDGE_KILL)
+    report = record_devices(script, [range(15, 27), ()], reason=Reason.EDGE_UNREACHABLE)
+    (wait,) = report["longest_waits"]
+    assert (wait["device_id"], round(wait["duration_s"])) == ("camera-0", 12)
+    assert wait["reasons"] == {"edge_unreachable": 12}
+    assert report["long_wait_device_count"] == 1
 
 
 def test_l5_does_not_count_the_time_for_which_a_device_was_paused(script):

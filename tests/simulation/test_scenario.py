@@ -52,6 +52,10 @@ DEVICES = {"role": "device", "index": None, "district": 0, "fraction": 0.5}
         (list_faults({"role": "operator"}), "faults.0.role = 'operator'"),
         (list_faults({"at_s": 60}), "faults.0.at_s = 60"),
         (list_faults({}, {"index": 2}), "faults.1.index = 2"),
+        (list_faults({"index": [0, 2]}), "faults.0.index = 2"),
+        (list_faults({"index": []}), "faults.0.index = []"),
+        (list_faults(DEVICES | {"district": "leader"}), "faults.0.district = 'leader'"),
+        (ETCD | list_faults(WIPE_STORE | {"index": "all"}), "two etcd members"),
         (list_faults({"index": -1}), "faults.0.index = -1"),
         (list_faults({"index": "leader"}), "have no leader"),
         (list_faults({"index": None}), "needs the key index"),
@@ -109,6 +113,21 @@ def test_fleet_follows_the_scenario_and_its_seed(tmp_path):
     assert [device for process in fleet.processes for device in process.devices] == fleet.devices
     assert all(len({device.district for device in process.devices}) == 1 for process in fleet.processes)
     assert Fleet(scenario).devices == fleet.devices != Fleet(scenario.model_copy(update={"seed": 2})).devices
+
+
+def test_device_fault_selects_its_fraction_of_several_districts(tmp_path):
+    faults = list_faults(DEVICES | {"district": [1, 3], "fraction": 0.3}, DEVICES | {"district": "all", "fraction": 1})
+    settings = {"device_count": 4000, "precomputed_fraction": 1}
+    fleet = Fleet(load_table(tmp_path, faults | {"cluster": {"edge_count": 4}, "fleet": settings}))
+    first, second = ([device for plan in fleet.get_targets(index) for device in plan.devices] for index in range(2))
+    assert len(first) == 600
+    assert {device.district for device in first} == {1, 3}
+    assert len(second) == 4000
+
+
+def test_cameras_in_phase_capture_together(tmp_path):
+    fleet = Fleet(load_table(tmp_path, {"fleet": {"device_count": 20, "is_in_phase": True}}))
+    assert {device.phase_s for device in fleet.devices} == {0}
 
 
 def test_random_schedules_repeat_and_cover_every_action_role_and_event():

@@ -39,6 +39,7 @@ class SceneSettings:
     is_moving: bool = False
     activity: float = 1.0
     has_canary: bool = False
+    object_count: int | None = None  # in view at an `activity` of 1; by default 1 to 5
 
 
 @dataclass(frozen=True)
@@ -103,7 +104,8 @@ def build_scene(settings: SceneSettings) -> Scene:
         camera_lefts %= background.shape[1]
         background = np.concatenate([background, background[:, :FRAME_WIDTH]], axis=1)
 
-    tracks = TrackSampler(generator, horizon_y, camera_speed).sample_traffic(settings.frame_count, settings.activity)
+    sampler = TrackSampler(generator, horizon_y, camera_speed)
+    tracks = sampler.sample_traffic(settings.frame_count, settings.activity, settings.object_count)
     return Scene(settings, background, camera_lefts, tracks, lighting)
 
 

@@ -85,10 +85,10 @@ class TrackSampler:
             is_animated=not is_still and class_index != VEHICLE,
         )
 
-    def sample_continuous_traffic(self, frame_count: int) -> list[Track]:
-        """Keep 1 to 5 objects in the scored area: one enters it whenever another leaves."""
+    def sample_continuous_traffic(self, frame_count: int, object_count: int | None) -> list[Track]:
+        """Keep `object_count` objects, or else 1 to 5, in the scored area: one enters it whenever another leaves."""
         tracks = []
-        for _ in range(self.generator.randint(1, MAX_OBJECT_COUNT)):
+        for _ in range(object_count or self.generator.randint(1, MAX_OBJECT_COUNT)):
             tracks.append(self.sample_track())
             while (exit_time := tracks[-1].compute_crossing_times(SCORED_MARGIN)[1]) < math.inf:
                 tracks.append(self.sample_track(entry_time=exit_time))
@@ -112,12 +112,12 @@ class TrackSampler:
             time += duration * (1 + self.generator.expovariate(1) * (1 - activity) / activity)
         return tracks
 
-    def sample_traffic(self, frame_count: int, activity: float) -> list[Track]:
+    def sample_traffic(self, frame_count: int, activity: float, object_count: int | None) -> list[Track]:
         """Return the tracks that are visible in the first `frame_count` frames, farthest first."""
         if activity == 0:
             return []
         if activity == 1:
-            tracks = self.sample_continuous_traffic(frame_count)
+            tracks = self.sample_continuous_traffic(frame_count, object_count)
         else:
             tracks = self.sample_intermittent_traffic(frame_count, activity)
         visible_tracks = [

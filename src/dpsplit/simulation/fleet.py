@@ -58,12 +58,13 @@ def _deal_devices(plans: Sequence[DevicePlan], count: int) -> list[DeviceProcess
 
 def _compute_failover_frame_rate(plans: Sequence[DevicePlan], scenario: Scenario) -> float:
     """Return the highest frame rate of `plans` whose home edges fail, or whose links are late, at one time."""
-    fractions_by_time: dict[float, dict[object, float]] = collections.defaultdict(dict)  # by district
+    fractions_by_time: dict[float, dict[int, float]] = collections.defaultdict(dict)  # by district
     for fault in scenario.faults:
-        if fault.role is Role.EDGE:
-            fractions_by_time[fault.at_s][fault.index] = 1
-        elif fault.action in (Action.DELAY_LINK, Action.STALL_LINK) and fault.fraction:
-            fractions_by_time[fault.at_s].setdefault(fault.district, fault.fraction)
+        for district in scenario.list_target_indexes(fault):
+            if fault.role is Role.EDGE:
+                fractions_by_time[fault.at_s][district] = 1
+            elif fault.action in (Action.DELAY_LINK, Action.STALL_LINK) and fault.fraction:
+                fractions_by_time[fault.at_s].setdefault(district, fault.fraction)
     rates = (
         sum(plan.fps * fractions.get(plan.district, 0) for plan in plans) for fractions in fractions_by_time.values()
     )
@@ -109,7 +110,7 @@ class Fleet:
                 condition=settings.conditions[condition_ranks[index] % len(settings.conditions)],
                 activity=min(1, activity_weights[activity_ranks[index]] / mean_activity_weight),
                 has_low_budget=budget_ranks[index] < round(settings.low_budget_fraction * device_count),
-                phase_s=phase_ranks[index] / device_count / rates[index],
+                phase_s=0 if settings.is_in_phase else phase_ranks[index] / device_count / rates[index],
                 is_precomputed=precomputation_ranks[index] < precomputed_count,
                 fps=rates[index],
                 trace_position=generator.random() if has_trace and is_moving[index] else None,
@@ -126,10 +127,12 @@ class Fleet:
             groups[district, True] = _deal_devices([plan for plan in plans if plan.is_precomputed], _SLICE_COUNT)
         fault_indexes_by_group: dict[str, list[int]] = collections.defaultdict(list)
         for fault_index, fault in enumerate(scenario.faults):
-            if fault.district is None or fault.fraction is None:
+            if fault.fraction is None:
                 continue
             fault_generator = random.Random(f"{scenario.seed}/{fault_index}")
-            for candidates in (groups[fault.district, False], groups[fault.district, True]):
+            fault_districts = scenario.list_target_indexes(fault)
+            for is_precomputed in (False, True):
+                candidates = [group for district in fault_districts for group in groups[district, is_precomputed]]
                 count = max(bool(candidates), round(fault.fraction * len(candidates)))
                 for group in fault_generator.sample(candidates, count):
                     fault_indexes_by_group[group.name].append(fault_index)
@@ -139,10 +142,12 @@ class Fleet:
         for is_precomputed in (False, True):
             # Slices with the same faults share processes, unless they return at different times.
             merged_plans: dict[tuple[str, tuple[int, ...]], list[DevicePlan]] = collections.defaultdict(list)
-            for group in itertools.chain(*(groups[key] for key in groups if key[1] == is_precomputed)):
+            district_groups = (enumerate(groups[key]) for key in groups if key[1] == is_precomputed)
+            for slice_index, group in itertools.chain(*district_groups):
                 fault_indexes = tuple(fault_indexes_by_group[group.name])
-                is_separate = not is_precomputed or any(scenario.faults[index].ramp_s for index in fault_indexes)
-                merged_plans[group.name if is_separate else "", fault_indexes] += group.devices
+                has_ramp = any(scenario.faults[index].ramp_s for index in fault_indexes)
+                name = str(slice_index * has_ramp) if is_precomputed else group.name
+                merged_plans[name, fault_indexes] += group.devices
             for (name, fault_indexes), plans in merged_plans.items():
                 if is_precomputed:
                     processes = _deal_devices(plans, _count_processes(plans, scenario))

@@ -59,7 +59,12 @@ class BankCamera(FlatObject):
 
 
 def build_frame_bank(
-    cameras: Sequence[CameraKind], *, seed: int, clip_count: int = 1, frame_count: int = 150
+    cameras: Sequence[CameraKind],
+    *,
+    seed: int,
+    clip_count: int = 1,
+    frame_count: int = 150,
+    object_count: int | None = None,
 ) -> list[BankCamera]:
     """Render about `clip_count` read-only clips with canary pixels. A frame takes 144 KiB and 1 ms of one core."""
     assignments = _assign_clips(cameras, clip_count)
@@ -75,6 +80,7 @@ def build_frame_bank(
             is_moving=members[0].is_moving,
             activity=sum(member.activity for member in members) / len(members),
             has_canary=True,
+            object_count=object_count,
         )
         clip = render_clip(settings)
         frames[clip_index] = clip.frames

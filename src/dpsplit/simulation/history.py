@@ -11,6 +11,7 @@
 Every `time_s` in a process's files is `time.monotonic()` of its host, which no injected fault moves.
 """
 
+import functools
 import math
 from pathlib import Path
 from typing import Any
@@ -50,7 +51,7 @@ class DeviceRecord(Struct, frozen=True):
     trace_position: float | None = None
 
 
-class FaultRecord(Struct, frozen=True):
+class FaultRecord(Struct, frozen=True, dict=True):
     """A fault that was injected. Times count from time 0, and `end_s` is None if the fault was never undone."""
 
     action: str
@@ -58,8 +59,16 @@ class FaultRecord(Struct, frozen=True):
     names: list[str]
     start_s: float
     end_s: float | None = None
-    district: int | None = None
+    district: int | list[int] | None = None
     offset_s: float | None = None  # of `clock_skew`
+
+    @functools.cached_property
+    def name_set(self) -> frozenset[str]:
+        return frozenset(self.names)
+
+    @property
+    def districts(self) -> list[int]:
+        return [self.district] if isinstance(self.district, int) else self.district or []
 
 
 class MemorySample(Struct, frozen=True):

@@ -30,7 +30,7 @@ from dpsplit.simulation.feed_observer import FeedObserver
 from dpsplit.simulation.final_read import record_final_state, wait_for_due_round
 from dpsplit.simulation.fleet import DevicePlan, DeviceProcessPlan, Fleet
 from dpsplit.simulation.history import FULL_DEVICE, PRECOMPUTED_DEVICE, TRAINER, write_run_record
-from dpsplit.simulation.host_state import HostState, build_run_record
+from dpsplit.simulation.host_state import HostState, build_run_record, select_local_faults
 from dpsplit.simulation.injector import Injector
 from dpsplit.simulation.layout import Layout, assign_rows
 from dpsplit.simulation.placement import Placement
@@ -229,7 +229,9 @@ class Host:
         self._is_supervising = False
         devices = [process for process in self._launcher.processes.values() if process.role is Role.DEVICE]
         await self._launcher.stop_processes(devices, _DEVICE_STOP_TIMEOUT_S)
-        shared_state = HostState(injected_faults=self._state.injected_faults, crashes=self._state.crashes)
+        shared_state = HostState(
+            injected_faults=select_local_faults(self._scenario, self._state), crashes=self._state.crashes
+        )
         await self._hosts.publish_value("state", encode_message(shared_state))
         values = await self._hosts.wait_for_all_values("state")
         states = [

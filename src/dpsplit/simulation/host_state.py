@@ -58,6 +58,15 @@ class HostState(msgspec.Struct):
                 self.injected_faults.append(InjectedFault(None, record))
 
 
+def select_local_faults(scenario: Scenario, state: HostState) -> list[InjectedFault]:
+    """Return the triggered faults and outages, which only this host knows. Every host records the scheduled ones."""
+    return [
+        fault
+        for fault in state.injected_faults
+        if fault.fault_index is None or scenario.faults[fault.fault_index].on_event
+    ]
+
+
 def build_run_record(
     scenario: Scenario,
     configuration: Configuration,
@@ -65,13 +74,8 @@ def build_run_record(
     state: HostState,
     other_states: Sequence[HostState],
 ) -> RunRecord:
-    """Every host records the scheduled faults. Triggered faults and outages are known only where they happened."""
-    faults = state.injected_faults + [
-        fault
-        for other_state in other_states
-        for fault in other_state.injected_faults
-        if fault.fault_index is None or scenario.faults[fault.fault_index].on_event
-    ]
+    """`other_states` have only the faults of `select_local_faults`."""
+    faults = state.injected_faults + [fault for other_state in other_states for fault in other_state.injected_faults]
     fault_indexes = {fault.fault_index for fault in faults}
     device_records = []
     for device in devices:

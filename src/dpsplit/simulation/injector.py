@@ -19,7 +19,7 @@ from dpsplit.simulation.history import FaultRecord
 from dpsplit.simulation.layout import ProcessKey, assign_rows
 from dpsplit.simulation.process_control import ProcessController
 from dpsplit.simulation.rendezvous import HostGroup
-from dpsplit.simulation.scenario import DISK_ACTIONS, Action, Fault, Scenario
+from dpsplit.simulation.scenario import DISK_ACTIONS, LEADER, Action, Fault, Scenario
 
 
 class InjectedFault(msgspec.Struct):
@@ -92,13 +92,13 @@ class Injector:
         role = fault.role
         if role is Role.DEVICE:
             return [(role, process.name) for process in self.fleet.get_targets(fault_index)]
-        keys: list[ProcessKey] = [(role, endpoint.name) for endpoint in self.configuration.get_endpoints(role)]
-        return [keys[fault.index]] if isinstance(fault.index, int) else keys
+        endpoints = self.configuration.get_endpoints(role)
+        return [(role, endpoints[index].name) for index in self.scenario.list_target_indexes(fault)]
 
     async def _select_targets(self, fault_index: int, fault: Fault) -> list[ProcessKey]:
         """The first host names the leader, so that all hosts agree on it."""
         keys = self._list_candidates(fault_index, fault)
-        if fault.role is Role.DEVICE or len(keys) == 1:
+        if fault.index != LEADER or len(keys) == 1:
             return keys
         if self.hosts.host_index == 0:
             leader_name = await self.find_leader_name(fault.role)
@@ -120,12 +120,19 @@ class Injector:
         is_delayed = fault.on_event or fault.is_store_disk_fault
         end_s = fault.end_s + (start_s - fault.at_s if is_delayed else 0)
         names = [name for _, process_name in keys for name in self._device_ids.get(process_name, [process_name])]
-        district = fault.index if fault.role is Role.EDGE and isinstance(fault.index, int) else fault.district
+        districts = self.scenario.list_target_indexes(fault) if fault.role in (Role.EDGE, Role.DEVICE) else ()
+        district = districts[0] if len(districts) == 1 else list(districts) or None
         build_record = functools.partial(
             FaultRecord, fault.action, fault.role, names, start_s, district=district, offset_s=fault.offset_s
         )
         self.injected_faults.append(injected_fault := InjectedFault(fault_index, build_record()))
-        target = f"{len(names)} devices of district {fault.district}" if len(names) > 1 else names[0]
+        target = names[0]
+        if len(names) > 1 and fault.role is Role.DEVICE:
+            target = f"{len(names)} devices of " + (
+                f"{len(districts)} districts" if districts[1:] else f"district {district}"
+            )
+        elif len(names) > 1:
+            target = f"{len(names)} {fault.role} servers"
         description = f"{fault.action} {target}" + (f" at {fault.on_event}" if fault.on_event else "")
         is_printed = not (fault.on_event and fault.role is Role.DEVICE)
         if is_printed:

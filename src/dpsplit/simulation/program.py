@@ -127,7 +127,9 @@ class SimulationProgram:
         if int(local_device_count):
             cameras = [CameraKind(device.condition, device.is_moving, device.activity) for device in fleet.devices]
             clip_count = self._scenario.fleet.clip_count or min(1 + len(cameras) // _DEVICES_PER_CLIP, _MAX_CLIP_COUNT)
-            self._scenes = build_frame_bank(cameras, seed=self._scenario.seed, clip_count=clip_count)
+            self._scenes = build_frame_bank(
+                cameras, seed=self._scenario.seed, clip_count=clip_count, object_count=self._scenario.fleet.object_count
+            )
             self._graphs = load_graphs(self._configuration.model.graph_directory)
             pixels = self._scenes[0].get_frame(0)
             self._large_time_s = device_memory.warm_frame_path(self._configuration, self._graphs, pixels)

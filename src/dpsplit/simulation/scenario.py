@@ -1,6 +1,7 @@
 """The scenario file: a cluster, a fleet, a network and a schedule of faults."""
 
 import enum
+import functools
 import itertools
 import math
 from pathlib import Path
@@ -19,9 +20,10 @@ from dpsplit.scenes.clips import Condition
 from dpsplit.simulation.trace import load_trace
 
 LEADER = "leader"
+ALL = "all"
 SIMULATED_ROLES = (*SERVER_ROLES, Role.DEVICE)
 _FEED_PARTITION_DEVICE_COUNT = 12_500  # simulated streets are busy, and 128 cameras are watched and queried
-_MAX_FEED_PARTITION_COUNT = 16
+_MAX_FEED_PARTITION_COUNT = 64
 MAX_DEVICE_COUNT = 1_000_000
 # The events of each role at which a fault can start.
 TRIGGER_EVENTS: dict[Role, tuple[str, ...]] = {
@@ -35,10 +37,16 @@ TRIGGER_EVENTS: dict[Role, tuple[str, ...]] = {
 }
 
 
-def _check_index(value: Any) -> Any:
-    if (text := fold_case(str(value))) != LEADER and not text.isdecimal():
-        raise ValueError(f'must be an integer of at least 0, or "{LEADER}"')
-    return text if text == LEADER else int(text)
+def _check_targets(value: Any, keywords: tuple[str, ...]) -> Any:
+    if fold_case(str(value)) in keywords:
+        return fold_case(str(value))
+    is_array = isinstance(value, list | tuple)
+    texts = [str(item) for item in value] if is_array else [str(value)]
+    if not texts or not all(map(str.isdecimal, texts)):
+        choices = " or ".join(f'"{keyword}"' for keyword in keywords)
+        raise ValueError(f"must be an integer of at least 0, an array of them, or {choices}")
+    indexes = tuple(sorted(set(map(int, texts))))
+    return indexes if len(indexes) > 1 else indexes[0]
 
 
 def _check_role(value: Any) -> Any:
@@ -55,6 +63,13 @@ def _reject_boolean(value: Any) -> Any:
 
 Integer = Annotated[int, BeforeValidator(_reject_boolean)]
 Number = Annotated[float, BeforeValidator(_reject_boolean)]
+_Districts = Annotated[
+    int | tuple[int, ...] | Literal["all"], BeforeValidator(functools.partial(_check_targets, keywords=(ALL,)))
+]
+_Servers = Annotated[
+    int | tuple[int, ...] | Literal["all", "leader"],
+    BeforeValidator(functools.partial(_check_targets, keywords=(ALL, LEADER))),
+]
 
 
 class Action(enum.StrEnum):
@@ -94,8 +109,8 @@ class Fault(Settings):
     at_s: Number = Field(ge=0)
     action: Annotated[Action, Keyword]
     role: Annotated[Role, BeforeValidator(_check_role)]
-    index: Annotated[int | Literal["leader"], BeforeValidator(_check_index)] | None = None
-    district: Integer | None = Field(default=None, ge=0)
+    index: _Servers | None = None
+    district: _Districts | None = None
     fraction: Number | None = Field(default=None, gt=0, le=1)
     duration_s: Number | None = Field(default=None, ge=0)
     ramp_s: Number = Field(default=0, ge=0)  # after `duration_s`, the targets return evenly over this time
@@ -157,11 +172,11 @@ class Fault(Settings):
 
 
 class ClusterSettings(Settings):
-    edge_count: Integer = Field(default=2, ge=1, le=64)
+    edge_count: Integer = Field(default=2, ge=1, le=256)
     edge_worker_count: Integer | None = Field(default=None, ge=1, le=64)  # default: from load and core count
     accountant_count: Integer = Field(default=1, ge=1, le=64)
     feed_service_count: Integer = Field(default=1, ge=1, le=8)  # per partition
-    feed_partition_count: Literal[1, 2, 4, 8, 16] | None = None  # default: from the number of devices
+    feed_partition_count: Literal[1, 2, 4, 8, 16, 32, 64] | None = None  # default: from the number of devices
     store: Annotated[Literal["sqlite", "etcd"], Keyword] = "sqlite"
     round_interval_s: Number = Field(default=600, ge=5)
 
@@ -184,6 +199,8 @@ class FleetSettings(Settings):
     precomputed_fps: Number | None = Field(default=None, gt=0, le=MAX_FPS)  # default: fps
     district_skew: Number = Field(default=0, ge=0)
     activity_skew: Number = Field(default=0, ge=0)
+    object_count: Integer | None = Field(default=None, ge=1, le=64)  # in view of a busy camera; default: 1 to 5
+    is_in_phase: bool = False  # all cameras capture at the same instants
     bus_fraction: Number = Field(0.5, ge=0, le=1)
     conditions: tuple[Annotated[Condition, Keyword], ...] = Field(default=("day",), min_length=1)
     low_budget_fraction: Number = Field(default=0, ge=0, le=1)
@@ -252,6 +269,16 @@ class Scenario(Settings):
     def count_servers(self, role: Role) -> int:
         return self.cluster.count_servers(role) * (self.count_feed_partitions() if role is Role.FEED else 1)
 
+    def list_target_indexes(self, fault: Fault) -> tuple[int, ...]:
+        """Return the districts of a device fault, or the indexes of the servers that `fault` can affect."""
+        is_device = fault.role is Role.DEVICE
+        targets = fault.district if is_device else fault.index
+        if isinstance(targets, int):
+            return (targets,)
+        if isinstance(targets, tuple):
+            return targets
+        return tuple(range(self.cluster.edge_count if is_device else self.count_servers(fault.role)))
+
     def compute_district_sizes(self) -> list[int]:
         """Apportion the devices by largest remainder, so that no district is larger than an earlier one."""
         weights = [(index + 1) ** -self.fleet.district_skew for index in range(self.cluster.edge_count)]
@@ -265,21 +292,25 @@ class Scenario(Settings):
     def _describe_fault_error(self, fault: Fault, district_sizes: list[int]) -> str | None:
         if fault.at_s >= self.duration_s:
             return f"at_s = {fault.at_s:g}: must be below duration_s = {self.duration_s:g}"
-        if fault.district is not None and fault.fraction is not None:
-            if fault.district >= len(district_sizes):
-                return f"district = {fault.district}: must be below cluster.edge_count = {len(district_sizes)}"
-            if round(fault.fraction * (size := district_sizes[fault.district])) == 0:
+        indexes = self.list_target_indexes(fault)
+        if fault.fraction is not None:
+            if indexes[-1] >= len(district_sizes):
+                return f"district = {indexes[-1]}: must be below cluster.edge_count = {len(district_sizes)}"
+            size = sum(district_sizes[index] for index in indexes)
+            if round(fault.fraction * size) == 0:
                 return f"fraction = {fault.fraction:g}: selects none of the {size} devices of district {fault.district}"
             return None
         server_count = self.count_servers(fault.role)
-        if isinstance(fault.index, int) and fault.index >= server_count:
-            return f"index = {fault.index}: must be below {server_count}, the number of {fault.role} servers"
+        if indexes[-1] >= server_count:
+            return f"index = {indexes[-1]}: must be below {server_count}, the number of {fault.role} servers"
         if fault.index == LEADER and server_count > 1 and fault.role not in (Role.STORE, Role.COORDINATOR):
             return f"index = {LEADER!r}: the {server_count} {fault.role} servers have no leader; use an integer"
         if fault.on_event and fault.role is Role.STORE and self.cluster.store == "sqlite":
             return f"on_event = {fault.on_event!r}: only an etcd member has events"
         if fault.is_store_disk_fault and self.cluster.store == "sqlite":
             return f"action = {fault.action.value!r}: the SQLite store holds the only copy of every write"
+        if fault.is_store_disk_fault and fault.index != LEADER and len(indexes) > 1:
+            return f"index = {fault.index!r}: losing the disks of two etcd members at once can destroy a write"
         if fault.role is Role.AGGREGATION_HELPER and fault.action is Action.WIPE_DISK:
             return f"action = {fault.action.value!r}: the aggregation helper does not start without its store"
         return None

@@ -158,7 +158,7 @@ class DeviceHistory(Subject):
     @functools.cached_property
     def own_faults(self) -> list[FaultRecord]:
         device_id = self.device.device_id
-        return [fault for fault in self.run_record.faults if fault.role == "device" and device_id in fault.names]
+        return [fault for fault in self.run_record.faults if fault.role == "device" and device_id in fault.name_set]
 
     @functools.cached_property
     def releases(self) -> Records:

@@ -1,5 +1,6 @@
 """One device's part of what each fault cost (L1, L3, L6), and its longest wait for a working edge (L5)."""
 
+import collections
 from typing import NamedTuple
 
 import numpy as np
@@ -12,6 +13,7 @@ from dpsplit.simulation.history import FaultRecord
 
 RECOVERY_LIMIT_S = 10
 _MAX_TRACE_GAP_S = 2
+_MIN_LISTED_WAIT_S = 2
 # A device must go on offloading under these, so they exempt it from nothing.
 _TRANSPARENT_ACTIONS = ("clock_skew", "fill_disk")
 _GRANTING_ROLES = ("accountant", "store")
@@ -32,8 +34,8 @@ class EligibleFrames(NamedTuple):
 
 def get_fault_key(faults: list[FaultRecord], fault_index: int) -> str:
     """Name the nth fault of the same targets. An index into `faults` would not do: each host has its own list."""
-    names = faults[fault_index].names
-    return f"{names[0]},{names[-1]},{len(names)}/{sum(fault.names == names for fault in faults[:fault_index])}"
+    keys = [f"{fault.names[0]},{fault.names[-1]},{len(fault.names)}" for fault in faults[: fault_index + 1]]
+    return f"{keys[-1]}/{keys.count(keys[-1]) - 1}"
 
 
 def add_fault_impact(history: DeviceHistory, frames: EligibleFrames) -> None:
@@ -86,6 +88,37 @@ def add_fault_impact(history: DeviceHistory, frames: EligibleFrames) -> None:
     wait_starts_s = np.where(is_waiting & ~continues_wait[:-1], frames.times_s, -np.inf)
     waits_s = (frames.times_s - np.maximum.accumulate(wait_starts_s))[is_waiting] + 1 / history.fps
     summary.add_maximum("offloading_wait_s", float(waits_s.max(initial=0)))
+    if waits_s.max(initial=0) > _MIN_LISTED_WAIT_S:
+        _add_longest_wait(history, float(frames.times_s[is_waiting][waits_s.argmax()]), float(waits_s.max()))
+
+
+def _add_longest_wait(history: DeviceHistory, end_s: float, duration_s: float) -> None:
+    """Keep what explains the wait: the reasons of its local results, and the sessions that opened meanwhile."""
+    first_s = history.run_record.start_monotonic_s + end_s - duration_s
+    reason_counts: collections.Counter[str] = collections.Counter()
+    for run in history.runs:
+        ages_s = run.captures["value"] - first_s - 0.5 / history.fps
+        frame_indexes = run.captures["frame_index"][(ages_s > 0) & (ages_s < duration_s)]
+        results = run.results[np.isin(run.results["frame_index"], frame_indexes)]
+        reason_counts.update(run.reason_names[index] for index in results["reason"].tolist())
+    sessions = [
+        [round(time_s - history.run_record.start_monotonic_s, 1), event.edge_name]
+        for run in history.runs
+        for time_s, event in run.channels
+        if first_s - _MIN_LISTED_WAIT_S <= time_s <= first_s + duration_s
+    ]
+    description = {
+        "device_id": history.device.device_id,
+        "district": history.device.district,
+        "is_precomputed": history.device.is_precomputed,
+        "host": history.run_record.address,
+        "start_s": round(end_s - duration_s, 1),
+        "duration_s": round(duration_s, 1),
+        "reasons": dict(reason_counts),
+        "sessions": sessions,
+    }
+    history.summary.add_sample("longest_waits", -duration_s, description)
+    history.summary.add_total("long_wait_count", int(duration_s > RECOVERY_LIMIT_S))
 
 
 def _add_outage_frames(history: DeviceHistory, frames: EligibleFrames, is_excused: NDArray[np.bool_]) -> None:
@@ -114,18 +147,22 @@ def _is_own_fault(history: DeviceHistory, fault: FaultRecord) -> bool:
     if fault.role != "edge":
         return fault in history.own_faults
     start_s = history.run_record.start_monotonic_s + fault.start_s
-    return fault.district == history.device.district or history.find_serving_edge(start_s) in fault.names
+    return history.device.district in fault.districts or history.find_serving_edge(start_s) in fault.names
 
 
 def _can_reach_edge(history: DeviceHistory, is_active: NDArray[np.bool_]) -> NDArray[np.bool_]:
     """Return, for each frame, whether the device and at least one edge are free of faults."""
     is_device_faulty = np.zeros(is_active.shape[1], bool)
-    is_faulty_by_edge: dict[str, NDArray[np.bool_]] = {}
-    for fault, is_fault_active in zip(history.run_record.faults, is_active, strict=True):
+    fault_indexes_by_edge: dict[str, list[int]] = collections.defaultdict(list)
+    for index, fault in enumerate(history.run_record.faults):
         if fault.action in _TRANSPARENT_ACTIONS:
             continue
         if fault in history.own_faults:
-            is_device_faulty |= is_fault_active
-        for name in fault.names if fault.role == "edge" else ():
-            is_faulty_by_edge[name] = is_faulty_by_edge.get(name, False) | is_fault_active
-    return ~is_device_faulty & (np.sum(list(is_faulty_by_edge.values()), axis=0) < history.run_record.district_count)
+            is_device_faulty |= is_active[index]
+        if fault.role == "edge":
+            for name in fault.names:
+                fault_indexes_by_edge[name].append(index)
+    if len(fault_indexes_by_edge) < history.run_record.district_count:
+        return ~is_device_faulty
+    index_sets = set(map(tuple, fault_indexes_by_edge.values()))
+    return ~is_device_faulty & ~np.all([is_active[list(indexes)].any(axis=0) for indexes in index_sets], axis=0)

@@ -1,5 +1,6 @@
 """Merges the hosts' summaries, and runs the checks that need the whole fleet."""
 
+import zlib
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -37,7 +38,7 @@ def check_history(history_directory: Path) -> CheckedRun:
     for path in sorted(history_directory.glob(SUMMARY_FILE_PATTERN)):
         try:
             host_summary = decode_summary(path.read_bytes())
-        except msgspec.DecodeError as error:
+        except (msgspec.DecodeError, zlib.error) as error:
             raise InvalidInputError(f"{path}: {error}") from error
         if not host_summary.facts["hosts"].keys() <= summary.facts["hosts"].keys():
             summary.merge_summary(host_summary)

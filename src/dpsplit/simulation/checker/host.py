@@ -1,10 +1,13 @@
 """Checks one host's history, device by device and in parallel, into a summary."""
 
 import concurrent.futures
+import contextlib
 import functools
 import multiprocessing
 import secrets
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
@@ -40,7 +43,10 @@ SUMMARY_FILE_PATTERN = "summary-*.msgpack"
 # Starting a worker process costs about as much as checking this many frames.
 _MIN_FRAME_COUNT_PER_WORKER = 300_000
 _FRAME_COUNT_PER_DEVICE_OVERHEAD = 2000
+_MIN_BYTES_PER_WORKER = 20 * 2**20  # of the servers' events
 _HOST_SAMPLE_LIMIT = 512
+
+PartT = TypeVar("PartT")
 
 
 def summarize_history(history_directory: Path) -> Summary:
@@ -48,14 +54,13 @@ def summarize_history(history_directory: Path) -> Summary:
     run_record, state = read_run_record(history_directory), load_final_state(history_directory)
     frame_count = len(run_record.devices) * (run_record.fps * run_record.duration_s + _FRAME_COUNT_PER_DEVICE_OVERHEAD)
     worker_count = min(count_cores(), int(frame_count // _MIN_FRAME_COUNT_PER_WORKER))
-    if worker_count < 2:
-        summary = _check_devices(history_directory, 0, 1)
-    else:
-        summary, check_part = Summary(), functools.partial(_check_devices, history_directory, step=worker_count)
-        # The caller may have threads, so the workers are not forked.
-        with concurrent.futures.ProcessPoolExecutor(worker_count, multiprocessing.get_context("spawn")) as pool:
-            for part in pool.map(check_part, range(worker_count)):
-                summary.merge_summary(part)
+    summary = Summary()
+    step = max(1, worker_count)
+    _merge_parts(summary, functools.partial(_check_devices, history_directory, step=step), range(step), worker_count)
+    directories = [path for role in (Role.EDGE, Role.FEED) for path in (history_directory / role.value).glob("*")]
+    size_bytes = sum(path.stat().st_size for directory in directories for path in list_process_runs(directory))
+    worker_count = min(count_cores(), len(directories), size_bytes // _MIN_BYTES_PER_WORKER)
+    _merge_parts(summary, functools.partial(_check_counts, history_directory), directories, worker_count)
     _check_servers(history_directory, run_record, state, summary)
     traffic.check_resources(run_record, summary)
     summary.add_total("host_count", 1)
@@ -88,6 +93,27 @@ def write_host_summary(history_directory: Path) -> Path:
 def get_host_key(run_record: RunRecord) -> str:
     """Return a value that tells the hosts of one run apart, so that none is merged twice."""
     return f"{run_record.start_monotonic_s!r}/{run_record.devices[0].device_id if run_record.devices else ''}"
+
+
+def _merge_parts(
+    summary: Summary, check_part: Callable[[PartT], Summary], parts: Iterable[PartT], worker_count: int
+) -> None:
+    with contextlib.ExitStack() as stack:
+        map_parts: Callable[..., Iterator[Summary]] = map
+        if worker_count > 1:
+            # The caller may have threads, so the workers are not forked.
+            pool = concurrent.futures.ProcessPoolExecutor(worker_count, multiprocessing.get_context("spawn"))
+            map_parts = stack.enter_context(pool).map
+        for part in map_parts(check_part, parts):
+            summary.merge_summary(part)
+
+
+def _check_counts(history_directory: Path, process_directory: Path) -> Summary:
+    """Check the crossings of one edge or feed service."""
+    summary = Summary()
+    runs = [*map(EventLog, list_process_runs(process_directory))]
+    feed.summarize_server_runs(process_directory.name, runs, read_run_record(history_directory), summary)
+    return summary
 
 
 def _check_devices(history_directory: Path, first_index: int, step: int) -> Summary:
@@ -124,8 +150,6 @@ def _check_servers(history_directory: Path, run_record: RunRecord, state: FinalS
     for role in set(Role) - {Role.DEVICE}:
         for process_directory in (history_directory / role.value).glob("*"):
             label, runs = f"{role} {process_directory.name}", [*map(EventLog, list_process_runs(process_directory))]
-            if role in (Role.EDGE, Role.FEED):
-                feed.summarize_server_runs(process_directory.name, runs, run_record, summary)
             for events in runs:
                 traffic.check_canaries(events, label, summary)
                 rounds.summarize_round_events(events, label, summary)

@@ -1,5 +1,6 @@
 """What remains of any number of devices' histories after they are checked. Its size does not grow with theirs."""
 
+import zlib
 from dataclasses import dataclass
 from typing import Any
 
@@ -10,6 +11,7 @@ from numpy.typing import NDArray
 from dpsplit.simulation.history_events import decode_values, encode_values
 
 MAX_DETAIL_COUNT = 10
+_COMPRESSION_LEVEL = 1  # counts by district and second are mostly zero bytes
 SAMPLE_LIMITS = {
     "decoys": 2048,
     "share_signs": 1024,
@@ -19,6 +21,7 @@ SAMPLE_LIMITS = {
     "spend_curves": 16,
     "exhausted_curves": 6,
     "store_keys": 4096,
+    "longest_waits": 20,
 }
 
 Conditions = str | tuple[str, ...]
@@ -128,8 +131,8 @@ def select_by_prefix(values: dict[str, Any], prefix: str) -> dict[str, Any]:
 
 
 def encode_summary(summary: Summary) -> bytes:
-    return encode_values(summary)
+    return zlib.compress(encode_values(summary), _COMPRESSION_LEVEL)
 
 
 def decode_summary(content: bytes) -> Summary:
-    return msgspec.convert(decode_values(content), Summary)
+    return msgspec.convert(decode_values(zlib.decompress(content)), Summary)

@@ -95,7 +95,7 @@ def _add_standby_time(history: DeviceHistory, fault_key: str, fault: FaultRecord
     down_until_s: dict[str, float] = collections.defaultdict(lambda: -math.inf)
     for other in record.faults:
         if other.role == "edge" and other.action == "kill" and other.start_s <= fault.start_s + 1:
-            down_until_s[other.names[0]] = record.start_monotonic_s + get_end_s(other)
+            down_until_s.update(dict.fromkeys(other.names, record.start_monotonic_s + get_end_s(other)))
     for run in history.runs:
         closed_at_s = {event.channel_id: time_s for time_s, event in run.events.list_events(ChannelClosed)}
         channels = [

@@ -100,7 +100,7 @@ class Timeline:
             ratios = [
                 during / self._baselines[district]
                 for district in range(len(self.eligible))
-                if district != fault.district
+                if district not in fault.districts
                 and (during := self._compute_unaffected_fraction(district, seconds)) is not None
             ]
             description["other_districts_rate"] = min(ratios, default=None)

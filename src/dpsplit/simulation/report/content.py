@@ -120,6 +120,8 @@ def build_report(checked_run: CheckedRun) -> dict[str, Any]:
         },
         "trace": _describe_trace(totals.get("traced_frames")),
         "by_second": timeline.describe_seconds(),
+        "longest_waits": summary.get_samples("longest_waits"),
+        "long_wait_device_count": totals.get("long_wait_count", 0),
     }
     report |= build_time_table(checked_run, report["versions"])
     report["metrics"] = build_metrics(checked_run, report)
