@@ -17,7 +17,6 @@ sys.path.append(str(Path(__file__).parents[1]))
 
 from tests.support.virtual_fleet import FPS, Link, run_virtual_fleet
 
-EDGE_COUNT = 24
 TRACE_INTERVAL_S = 0.2
 
 
@@ -37,6 +36,8 @@ def summarize_run(fleet, start_s, cameras=None):
         "moves_per_camera": round(
             sum(time_s > start_s for camera in fleet.cameras for time_s in camera.move_times_s) / len(fleet.cameras), 3
         ),
+        "probes_per_camera_minute": round(fleet.probe_count / camera_minutes, 3),
+        "session_reasons": dict(fleet.reason_counts),
         "departures": {fault or "asked": count for fault, count in fleet.departure_counts.items()},
         "per_release": {
             name: round(count / fleet.datagram_counts["release"], 4)
@@ -53,14 +54,17 @@ async def measure_recovery(fleet):
 
 
 async def run_healthy_fleet(fleet, options):
-    await fleet.start_districts([options.district_size] * EDGE_COUNT, capacity=2 * options.district_size)
+    await fleet.start_districts([options.district_size] * options.edge_count, capacity=2 * options.district_size)
     start_s = fleet.now_s
     await asyncio.sleep(10)
     return summarize_run(fleet, start_s)
 
 
-async def kill_edges(fleet, options, count):
-    districts = await fleet.start_districts([options.district_size] * EDGE_COUNT, capacity=3 * options.district_size)
+async def kill_edges(fleet, options, fraction):
+    count = max(1, round(fraction * options.edge_count))
+    districts = await fleet.start_districts(
+        [options.district_size] * options.edge_count, capacity=3 * options.district_size
+    )
     start_s = fleet.now_s
     for edge in fleet.edges[:count]:
         edge.kill()
@@ -76,7 +80,7 @@ async def kill_edges(fleet, options, count):
 
 async def overload_district(fleet, options):
     size = options.district_size
-    (district, *_) = await fleet.start_districts([6 * size] + [size] * (EDGE_COUNT - 1), capacity=8 * size)
+    (district, *_) = await fleet.start_districts([6 * size] + [size] * (options.edge_count - 1), capacity=8 * size)
     for edge in fleet.edges[1:]:
         edge.capacity = 2 * size
     await asyncio.sleep(2 + random.random())
@@ -90,7 +94,7 @@ async def overload_district(fleet, options):
 
 
 async def overload_fleet(fleet, options):
-    await fleet.start_districts([options.district_size] * EDGE_COUNT, capacity=2 * options.district_size)
+    await fleet.start_districts([options.district_size] * options.edge_count, capacity=2 * options.district_size)
     start_s = fleet.now_s
     for edge in fleet.edges:
         edge.capacity = options.district_size / 1.6
@@ -105,7 +109,7 @@ async def overload_fleet(fleet, options):
 
 
 async def delay_fleet(fleet, options, delay_s):
-    await fleet.start_districts([options.district_size] * EDGE_COUNT, capacity=2 * options.district_size)
+    await fleet.start_districts([options.district_size] * options.edge_count, capacity=2 * options.district_size)
     start_s = fleet.now_s
     for camera in fleet.cameras:
         camera.network.get_delay_s = lambda edge, time_s: delay_s * (time_s < start_s + 60)
@@ -114,7 +118,7 @@ async def delay_fleet(fleet, options, delay_s):
 
 
 async def stall_cameras(fleet, options):
-    await fleet.start_districts([options.district_size] * EDGE_COUNT, capacity=2 * options.district_size)
+    await fleet.start_districts([options.district_size] * options.edge_count, capacity=2 * options.district_size)
     start_s = fleet.now_s
     for camera in random.sample(fleet.cameras, round(0.3 * len(fleet.cameras))):
         camera.network.stalled_until_s = start_s + 1
@@ -135,10 +139,67 @@ async def slow_down_host(fleet, options):
     return summarize_run(fleet, start_s, district) | {"utilizations": utilizations, "after_10_s": later_percent}
 
 
+async def run_crash_loop(fleet, options):
+    """For 5 minutes, an edge runs for 12 s and is down for 6."""
+    (district, *_) = await fleet.start_districts([options.district_size] * 6, capacity=3 * options.district_size)
+    start_s = fleet.now_s
+    while fleet.now_s < start_s + 300:
+        fleet.edges[0].kill()
+        await asyncio.sleep(6)
+        fleet.edges[0].start()
+        await asyncio.sleep(12)
+    lost_counts = [camera.count_lost_frames(start_s - 1) for camera in district]
+    return summarize_run(fleet, start_s, district) | {
+        "sessions_per_camera_of_the_district": round(fleet.opened_count / len(district), 2),
+        "lost_frames_mean_max": [round(sum(lost_counts) / len(district), 1), max(lost_counts)],
+    }
+
+
+async def measure_return(fleet, duration_s):
+    """Return the figures of the time after an outage of every camera."""
+    start_s = fleet.now_s
+    fleet.reset_counts()
+    await asyncio.sleep(duration_s)
+    fractions = [fleet.measure_on_time_fraction(start_s + index, start_s + index + 1) for index in range(duration_s)]
+    return summarize_run(fleet, start_s) | {
+        "seconds_below_99_percent": sum(fraction < 0.99 for fraction in fractions),
+        "sessions_per_camera": round(fleet.opened_count / len(fleet.cameras), 2),
+        "attempts_per_camera": round(fleet.attempt_count / len(fleet.cameras), 2),
+        "accountant_calls_per_camera": round(fleet.list_count / len(fleet.cameras), 2),
+    }
+
+
+def limit_handshakes(fleet, options):
+    """A control process opens the sessions of a real district in about a second."""
+    for edge in fleet.edges:
+        edge.handshake_duration_s = 1 / options.district_size
+
+
+async def cut_links(fleet, options):
+    await fleet.start_districts([options.district_size] * options.edge_count, capacity=2 * options.district_size)
+    limit_handshakes(fleet, options)
+    end_s = fleet.now_s + 20
+    for camera in fleet.cameras:
+        camera.network.get_delay_s = lambda edge, time_s: math.inf if time_s < end_s else 0
+    await asyncio.sleep(20)
+    return await measure_return(fleet, 40)
+
+
+async def restart_edges(fleet, options):
+    """All edges are down for 15 s, and then return evenly over 20 s."""
+    await fleet.start_districts([options.district_size] * options.edge_count, capacity=2 * options.district_size)
+    limit_handshakes(fleet, options)
+    for index, edge in enumerate(fleet.edges):
+        edge.kill()
+        asyncio.get_running_loop().call_later(15 + 20 * index / len(fleet.edges), edge.start)
+    await asyncio.sleep(15)
+    return await measure_return(fleet, 60)
+
+
 async def replay_trace(fleet, options):
     with gzip.open(options.trace, "rt") as lines:
         round_trips_s = [float(row["round_trip_ms"] or math.inf) / 1000 for row in csv.DictReader(lines)]
-    await fleet.start_districts([options.district_size] * EDGE_COUNT, capacity=2 * options.district_size)
+    await fleet.start_districts([options.district_size] * options.edge_count, capacity=2 * options.district_size)
     start_s = fleet.now_s
     duration_s = 60
     samples_s = []
@@ -157,14 +218,18 @@ async def replay_trace(fleet, options):
 
 CASES = {
     "healthy": (run_healthy_fleet,),
-    "one_edge_dies": (kill_edges, 1),
-    "half_of_the_edges_die": (kill_edges, EDGE_COUNT // 2),
+    "one_edge_dies": (kill_edges, 0),
+    "quarter_of_the_edges_die": (kill_edges, 0.25),
+    "half_of_the_edges_die": (kill_edges, 0.5),
     "hot_district": (overload_district,),
     "overload": (overload_fleet,),
     "half_late": (delay_fleet, 0.064),
     "fifth_late": (delay_fleet, 0.049),
     "stall": (stall_cameras,),
     "slow_host": (slow_down_host,),
+    "crash_loop": (run_crash_loop,),
+    "link_outage": (cut_links,),
+    "power_loss": (restart_edges,),
     "trace": (replay_trace,),
 }
 
@@ -172,6 +237,7 @@ CASES = {
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="*", help=f"of {', '.join(CASES)}; by default all")
+    parser.add_argument("--edge-count", type=int, default=24)
     parser.add_argument("--district-size", type=int, default=50)
     parser.add_argument("--trace", type=Path, help="a compressed table with a round_trip_ms column, at 5 rows/s")
     parser.add_argument("--seed", type=int, default=0)

@@ -5,6 +5,7 @@ import shutil
 import socket
 import threading
 import time
+from random import Random
 
 import msgspec
 import numpy as np
@@ -18,7 +19,7 @@ from dpsplit.common.version import get_software_version
 from dpsplit.configuration.endpoints import EdgeEndpoint
 from dpsplit.device import budget
 from dpsplit.device.device import RELEASE_WAIT_S
-from dpsplit.device.edge_link import rank_edges
+from dpsplit.device.edge_search import rank_edges
 from dpsplit.device.frames import Reason
 from dpsplit.device.slot_schedules import RequestReader
 from dpsplit.device.transitions import FrameExpected
@@ -275,12 +276,10 @@ async def test_arbitrary_replies_cannot_stop_results_or_raise_the_cost(cluster):
     assert headers[-1].cumulative_spend <= LIMITS.compute_max_spend(running.frame_count / 15)
 
 
-def test_failed_district_spreads_evenly_over_the_other_edges():
+def test_failed_district_spreads_evenly_over_the_other_edges(monkeypatch):
+    monkeypatch.setattr("dpsplit.device.edge_search.random", Random(0))
     edges = [EdgeEndpoint(name=f"edge-{index}", port=1) for index in range(5)]
-    rankings = [
-        rank_edges(edges, device_id=f"camera-{index}", preferred_keys=[datagrams.compute_edge_key("edge-2")])
-        for index in range(4000)
-    ]
+    rankings = [rank_edges(edges, preferred_keys=[datagrams.compute_edge_key("edge-2")]) for _ in range(4000)]
     assert {ranking[0] for ranking in rankings} == {edges[2]}
     assert all(900 < sum(ranking[1] is edge for ranking in rankings) < 1100 for edge in edges if edge is not edges[2])
 

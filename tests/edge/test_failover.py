@@ -84,7 +84,7 @@ async def test_device_moves_to_an_edge_that_only_its_own_edge_can_name(tmp_path,
     monkeypatch.setattr(Balancer, "is_outdated", lambda balancer: balancer._runtime.name == "edge-0")
     async with EdgeCluster(tmp_path).run_servers() as cluster, cluster.run_device() as running:
         await running.detect_until_offloaded()
-        monkeypatch.delattr("dpsplit.device.edge_link.EdgeLink._fetch_listings_from_accountants")
+        monkeypatch.delattr("dpsplit.device.edge_search.EdgeDirectory.follow_accountants")
         edges = (EdgeEndpoint(name="added", port=next(generate_free_ports()), worker_count=1),)
         await cluster.start_server(Role.EDGE, "added", cluster.configuration.model_copy(update={"edges": edges}))
         link = running.device.driver._link

@@ -1,7 +1,7 @@
 """A fleet on a virtual clock: the product's devices and balancers, with modelled workers and networks.
 
 `DeviceStateMachine`, `EdgeLink`, `Balancer`, `WorkerState` and `EdgeList` are the product's. A run depends only on its
-seed. A worker is a queue with a fixed capacity, and opening a session costs an edge no time.
+seed. A worker is a queue with a fixed capacity, and so is the control process, which by default needs no time.
 """
 
 import asyncio
@@ -34,7 +34,9 @@ from dpsplit.protocol.budget_messages import ReserveBudgetResponse
 from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, EdgeState, Kind, RequestHeader, Status
 from dpsplit.protocol.edge_messages import ANNOUNCE_EDGE
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.messages import GET_CALL_KEY
 from dpsplit.protocol.signatures import Signed
+from dpsplit.transport.datagram_server import MAX_QUEUE_TIME_S
 
 FPS = 15
 RELEASE_WAIT_S = 0.025
@@ -44,6 +46,7 @@ _MAX_BACKLOG_S = 0.025
 _MAX_HOST_BACKLOG_S = 0.2
 _PRESENCE_TIMEOUT_S = 2.0
 _MAX_CALL_DURATION_S = 8.5
+_PROBE_COST = 0.1  # in handshakes
 _SILENT_LIST_DURATION_S = 21.0  # three accountants, once timeouts have raised the client's estimate of the round trip
 _TARGET_UTILIZATION = 0.8
 _UTILIZATION_MARGIN = 0.05
@@ -81,11 +84,15 @@ class Edge:
         self.host_capacity = math.inf
         self.is_stopping = False
         self.is_stalling = False
-        self._busy_until_s = self._host_busy_until_s = 0
+        self.handshake_duration_s = 0
+        self.sessions = {}
+        self._busy_until_s = self._host_busy_until_s = self._calls_end_s = 0
         self.start()
 
     def start(self):
         self.is_alive = True
+        for session in self.sessions.values():
+            session.is_open = False
         self.sessions = {}
         self._advertisement = SetAdvertisement(has_spare_capacity=True)
         self._worker = WorkerState(SimpleNamespace(send_command=self._set_advertisement, run_command=self._report), 1)
@@ -109,6 +116,14 @@ class Edge:
     def camera_count(self):
         return sum(camera.link.edge is self.endpoint for camera in self._fleet.cameras)
 
+    def queue_call(self, *, is_probe):
+        """Return the time until the control process has answered a call, which is infinite if it drops that."""
+        wait_s = max(0, self._calls_end_s - self._fleet.now_s)
+        if not self.is_alive or wait_s > MAX_QUEUE_TIME_S:
+            return math.inf
+        self._calls_end_s = self._fleet.now_s + wait_s + self.handshake_duration_s * (_PROBE_COST if is_probe else 1)
+        return wait_s
+
     def open_session(self, camera, request):
         if self.is_stopping:
             raise UnavailableError("the edge is stopping")
@@ -119,6 +134,7 @@ class Edge:
                 session.is_open = False
         session_id = self._worker.allocate_session_id(camera.name, request)
         self._fleet.opened_count += 1
+        self._fleet.reason_counts[request.reason.value] += 1
         self.sessions[session_id] = session = SimpleNamespace(
             id=session_id, camera=camera, is_open=True, is_standby=request.is_standby, late_percent=0
         )
@@ -207,6 +223,7 @@ class Camera:
         self.network = network
         self.outcomes = []  # the capture time and the reason of each frame
         self.move_times_s = []
+        self._probed_names = set()
         self._capture_times_s = collections.deque()
         self._timer = None
         self._timer_s = math.inf
@@ -215,7 +232,7 @@ class Camera:
         self.machine = machine = DeviceStateMachine(model, limits, is_recorded=False, now_s=0)
         runtime = SimpleNamespace(
             name=name,
-            client=SimpleNamespace(call_identified_method=self._open_session, call_method=self._list_edges),
+            client=SimpleNamespace(call_identified_method=self._open_session, call_method=self._call_method),
             fleet=SimpleNamespace(get_endpoints=fleet.get_endpoints, report_number=lambda number: None),
             network=SimpleNamespace(open_channel=self._open_channel),
             configuration=SimpleNamespace(rounds_disabled_reason=""),
@@ -273,24 +290,35 @@ class Camera:
             )
         )
 
-    async def _list_edges(self, *arguments, **options):
+    async def _call_method(self, endpoint, method, request, *, timeout_s):
+        if method is GET_CALL_KEY:
+            self._fleet.probe_count += 1
+            await self._reach_edge(self._fleet.edges_by_name[endpoint.name], timeout_s, round_trip_count=1)
+            self._probed_names.add(endpoint.name)
+            return
         self._fleet.list_count += 1
         if self.network.get_delay_s(None, self._fleet.now_s) == math.inf:
             await asyncio.sleep(_SILENT_LIST_DURATION_S)
         raise UnavailableError("no list")
 
-    async def _open_session(self, endpoint, method, request, *, timeout_s):
-        edge = self._fleet.edges_by_name[endpoint.name]
-        self._fleet.attempt_count += 1
-        if not edge.is_alive:
-            await asyncio.sleep(timeout_s)
-            raise UnavailableError("no answer")
-        timeout_at_s = self._fleet.now_s + _MAX_CALL_DURATION_S
-        while (round_trip_s := self.network.draw_round_trip_s(edge, self._fleet.now_s)) == math.inf:
+    async def _reach_edge(self, edge, timeout_s, *, round_trip_count):
+        """Wait for that many round trips and the control process's queue, and return the duration of one."""
+        timeout_at_s = self._fleet.now_s + (_MAX_CALL_DURATION_S if edge.is_alive else timeout_s)
+        while True:
+            round_trip_s = self.network.draw_round_trip_s(edge, self._fleet.now_s)
+            wait_s = edge.queue_call(is_probe=round_trip_count == 1) if round_trip_s < math.inf else math.inf
+            if wait_s < math.inf:
+                await asyncio.sleep(round_trip_count * round_trip_s + wait_s)
+                return round_trip_s
             await asyncio.sleep(1)  # until the retransmission
             if self._fleet.now_s > timeout_at_s:
                 raise UnavailableError("no answer")
-        await asyncio.sleep(1.5 * round_trip_s)  # the first exchange fetches the edge's key
+
+    async def _open_session(self, endpoint, method, request, *, timeout_s):
+        edge = self._fleet.edges_by_name[endpoint.name]
+        self._fleet.attempt_count += 1
+        round_trip_count = 0.5 if edge.name in self._probed_names else 1.5  # the first exchange fetches the edge's key
+        round_trip_s = await self._reach_edge(edge, timeout_s, round_trip_count=round_trip_count)
         session = edge.open_session(self, request)
         await asyncio.sleep(round_trip_s / 2)
         return None, SimpleNamespace(session=session, datagram_port=1)
@@ -340,7 +368,8 @@ class VirtualFleet:
         return [edge.endpoint for edge in self.edges] if role is Role.EDGE else [EdgeEndpoint(name="other", port=1)]
 
     def reset_counts(self):
-        self.opened_count = self.attempt_count = self.list_count = self.timer_count = 0
+        self.opened_count = self.attempt_count = self.probe_count = self.list_count = self.timer_count = 0
+        self.reason_counts = collections.Counter()  # of the opened sessions
         self.departure_counts = collections.Counter()  # by fault
         self.datagram_counts = collections.Counter()
 

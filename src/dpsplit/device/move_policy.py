@@ -18,7 +18,7 @@ _MIN_TAKEOVER_SILENCE_S = 0.3
 # While the primary is silent, the device looks for another edge after this time if it has no standby.
 _LONE_SEARCH_DELAY_S = 0.3
 # If the standby is silent too, the cause is probably the device's own link, whose stalls are mostly shorter than this.
-_SEARCH_DELAY_S = 1.2
+_SEARCH_DELAY_S = 0.6
 # Each of these times is at least this many of the session's timeouts.
 _TIMEOUT_COUNT = 3
 # A trial that waits for a usable standby ends after this time, and at least twice `_TIMEOUT_COUNT` timeouts.

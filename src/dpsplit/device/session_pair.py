@@ -389,7 +389,7 @@ class SessionPair(FlatObject):
         standby = self.standby
         assert standby is not None
         self.standby = None
-        self._actions.append(PromoteStandby(fault))
+        self._actions.append(PromoteStandby(fault, self.state))
         self._replace_primary(standby, now_s)
 
     def _replace_primary(self, session: EdgeSession, now_s: float) -> None:

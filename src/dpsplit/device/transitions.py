@@ -7,6 +7,7 @@ from typing import TypeAlias
 from msgspec import Struct
 
 from dpsplit.common.events import Event
+from dpsplit.device.edge_trial import State
 from dpsplit.device.frames import Reason
 from dpsplit.privacy.layout import ReleaseLayout
 from dpsplit.privacy.release import CleanCells
@@ -123,6 +124,7 @@ class PromoteStandby(Command, frozen=True):
     """The standby session has replaced the primary one. `fault` is None if that one's edge has asked for the move."""
 
     fault: str | None
+    state: State  # in which the device has left
 
 
 class FindSession(Command, frozen=True):

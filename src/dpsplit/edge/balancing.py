@@ -31,6 +31,9 @@ _ANNOUNCEMENT_INTERVAL_S = 0.5
 # An edge whose listing is older has missed several announcements, and is offered to no device.
 _MAX_OFFER_AGE_S = 3.0
 _EXCESS_ANNOUNCEMENT_INTERVAL_S = 0.2
+# A reply lists every edge, so the intervals grow until an accountant gets at most about this many calls a second from
+# all edges, and as many again from those with an excess.
+_MAX_ANNOUNCEMENT_RATE = 200
 _PLAN_DELAY_S = 0.03  # from the request for the workers' reports, which the plan then uses
 _POLL_INTERVAL_S = 0.5
 # How long a stopping edge waits for its devices to leave, without and with spare capacity elsewhere.
@@ -142,8 +145,13 @@ class Balancer:
                 for peer in await self._runtime.client.call_method(accountant, ANNOUNCE_EDGE, listing):
                     self._store_listing(peer)
             # The calls to different accountants drift apart, so the newest listing at any of them is more recent.
-            interval_s = _EXCESS_ANNOUNCEMENT_INTERVAL_S if listing.excess_frame_rate else _ANNOUNCEMENT_INTERVAL_S
-            await asyncio.sleep(interval_s * random.uniform(0.8, 1.2))
+            await asyncio.sleep(self._compute_announcement_interval_s(listing) * random.uniform(0.8, 1.2))
+
+    def _compute_announcement_interval_s(self, own: EdgeListing) -> float:
+        if not own.excess_frame_rate:
+            return max(_ANNOUNCEMENT_INTERVAL_S, len(self._peers) / _MAX_ANNOUNCEMENT_RATE)
+        excess_count = sum(peer.excess_frame_rate > 0 for _, peer in self._peers.values())
+        return max(_EXCESS_ANNOUNCEMENT_INTERVAL_S, excess_count / _MAX_ANNOUNCEMENT_RATE)
 
     def _store_listing(self, peer: EdgeListing) -> None:
         announced_at_s = time.monotonic() - peer.age_ms / 1000

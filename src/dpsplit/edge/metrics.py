@@ -36,10 +36,14 @@ class EdgeCollector(Collector):
             ("dropped_replies", "Replies that the kernel refused to send", status.dropped_reply_count),
         ):
             yield CounterMetricFamily(f"dpsplit_edge_{name}", description, value)
-        releases = CounterMetricFamily("dpsplit_edge_releases", "Releases by the reply's status", labels=["status"])
-        for name, count in status.release_counts.items():
-            releases.add_metric([name], count)
-        yield releases
+        for name, description, label, counts in (
+            ("releases", "Releases by the reply's status", "status", status.release_counts),
+            ("opened_sessions", "Sessions by their device's reason", "reason", status.opened_session_counts),
+        ):
+            family = CounterMetricFamily(f"dpsplit_edge_{name}", description, labels=[label])
+            for label_value, count in counts.items():
+                family.add_metric([label_value], count)
+            yield family
         cumulative_counts = list(itertools.accumulate(status.latency_counts))
         buckets = [(str(bound_ms / 1000), cumulative_counts[bound_ms - 1]) for bound_ms in _LATENCY_BOUNDS_MS]
         yield HistogramMetricFamily(

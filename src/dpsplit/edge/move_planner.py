@@ -12,10 +12,11 @@ A request is only an offer: the device probes the other edge first. journal/sess
 
 import collections
 import dataclasses
+import itertools
 import math
 import random
 import statistics
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from dpsplit.edge.worker_messages import SetAdvertisement
@@ -73,6 +74,14 @@ class _Move(NamedTuple):
     asked_at_s: float
     target_edge: str
     fps: float
+
+
+def _draw_edges(available_rates: Mapping[str, float]) -> Iterator[str]:
+    """Yield edges in proportion to their rates, which the caller may lower meanwhile, until no rate is positive."""
+    while rates := {name: rate for name, rate in available_rates.items() if rate > 0}:
+        for name in random.choices(list(rates), list(rates.values()), k=len(rates)):
+            if available_rates[name] > 0:
+                yield name
 
 
 class LoadLimit:
@@ -176,12 +185,12 @@ class MovePlanner:
                 candidates.append(placement)
         random.shuffle(candidates)
         candidates.sort(key=lambda item: (max(item.asked_at_s, now_s - RETURN_INTERVAL_S), item.home_edge == own_name))
+        drawn_edges = _draw_edges(available_rates)
         for placement in candidates:
-            rates = {name: rate for name, rate in available_rates.items() if rate > 0}
-            if excess_rate <= 0 or not rates:
+            preferred_edges = (name for name in (placement.home_edge, own_name) if available_rates.get(name, 0) > 0)
+            target_edge = next(itertools.chain(preferred_edges, drawn_edges), None)
+            if excess_rate <= 0 or target_edge is None:
                 return
-            preferred_edges = [name for name in (placement.home_edge, own_name) if name in rates]
-            target_edge = (preferred_edges or random.choices(list(rates), list(rates.values())))[0]
             self._request_move(placement, target_edge, now_s)
             available_rates[target_edge] -= placement.fps
             excess_rate -= placement.fps

@@ -62,6 +62,7 @@ class _Edge:
         self._models: ModelCache = self._federation.models
         self._pinned_models = PinnedModels(runtime, self._models, pool.load_pinned_models)
         self._balancer = Balancer(runtime, pool, self._models)
+        self._opened_session_counts = dict.fromkeys(map(str, messages.SessionReason), 0)
 
     async def serve_forever(self) -> None:
         registry = prometheus_client.CollectorRegistry()
@@ -141,7 +142,9 @@ class _Edge:
             description = self._describe_problems() or "another edge serves a later version"
             raise NoSpareCapacityError(f"the edge {self._runtime.name} is unhealthy: {description}")
         invited_round = self._federation.get_invited_round(caller.name)
-        return await self._pool.open_session(device, grant, request, invited_round=invited_round)
+        ticket = await self._pool.open_session(device, grant, request, invited_round=invited_round)
+        self._opened_session_counts[request.reason] += 1
+        return ticket
 
     async def _get_status(self, caller: Identity, request: messages.Empty) -> EdgeStatus:
         return self._build_status()
@@ -167,6 +170,7 @@ class _Edge:
             dropped_request_count=statistics.dropped_request_count,
             dropped_reply_count=statistics.dropped_reply_count,
             problems=self._list_problems(),
+            opened_session_counts=self._opened_session_counts,
         )
 
     async def _follow_policy(self) -> None:

@@ -33,6 +33,7 @@ class EdgeStatus(Struct, frozen=True):
     dropped_request_count: int = 0  # by the kernel, from a worker's full socket buffer
     dropped_reply_count: int = 0  # which the kernel refused: a full socket buffer, or no route
     problems: list[Problem] = []
+    opened_session_counts: dict[str, int] = {}  # by the `SessionReason` that the device has stated
 
 
 class EdgeListing(Struct, frozen=True, array_like=True):

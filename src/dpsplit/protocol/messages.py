@@ -1,5 +1,6 @@
 """Signed statements, and the procedures that keep a device's session and model current."""
 
+import enum
 from typing import Annotated, ClassVar, Literal
 
 from msgspec import Meta, Struct
@@ -71,6 +72,22 @@ class CameraDescription(Struct, frozen=True):
     run_tag: Count = 0
 
 
+class SessionReason(enum.StrEnum):
+    """Why a device opens a session. It follows from the times and headers of replies, never from a result."""
+
+    START = "start"  # the run's first session
+    OUTAGE = "outage"  # the device has lost both of its sessions
+    FIRST_STANDBY = "first_standby"  # after either of those
+    LOST_STANDBY = "lost_standby"
+    OFFER = "offer"  # its edge has asked it to move to this one
+    RETURN = "return"  # the same, if this is its home edge
+    # The device leaves its edge for this cause and has no usable standby, or replaces the one that has taken over.
+    SILENCE = "silence"
+    FAULT = "fault"
+    LATENESS = "lateness"
+    MOVE = "move"  # its edge had offered the standby's
+
+
 class OpenSessionRequest(Struct, frozen=True):
     """An edge refuses if it lacks `minimum_version`. If it is full or unhealthy, it refuses an optional session."""
 
@@ -81,6 +98,7 @@ class OpenSessionRequest(Struct, frozen=True):
     is_optional: bool = False  # the device has a working session with another edge
     is_standby: bool = False  # the session reserves no capacity until the device sends an epoch in it
     joins_rounds: bool = True  # the device's own configuration allows rounds
+    reason: SessionReason = SessionReason.START  # for the edge's metrics only
 
 
 class SessionTicket(Struct, frozen=True):
@@ -120,6 +138,8 @@ class GetModelResponse(Struct, frozen=True):
     approval: Signed | None = None
 
 
+# Every server of datagram calls answers this with its call key, so it runs no handler and leaves no state.
+GET_CALL_KEY = Method("get_call_key", Empty, Empty, [Role.DEVICE], uses_datagrams=True)
 # Served by the edges.
 OPEN_SESSION = Method("open_session", OpenSessionRequest, SessionTicket, [Role.DEVICE], uses_datagrams=True)
 GET_MODEL = Method(

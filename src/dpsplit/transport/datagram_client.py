@@ -22,6 +22,7 @@ from dpsplit.protocol.datagram_calls import Result, SignedKey
 from dpsplit.protocol.datagrams import MAX_DATAGRAM_BYTES
 from dpsplit.protocol.fleet_statement import CERTIFICATE_ERRORS, is_certified
 from dpsplit.protocol.identity import Identity, Role, read_identity
+from dpsplit.protocol.messages import GET_CALL_KEY, Empty
 from dpsplit.protocol.method import Method
 from dpsplit.transport.credentials import Credentials
 from dpsplit.transport.fleet_state import FleetState
@@ -98,7 +99,7 @@ class DatagramClient:
         for _ in range(_MAX_EXCHANGE_COUNT):
             identity = server.identity
             call_key = server.call_key  # a concurrent call may replace both
-            if identity is None or self._find_refusal(identity, method):
+            if identity is None or method is GET_CALL_KEY or self._find_refusal(identity, method):
                 reply = await _exchange_datagrams(udp_socket, datagram_calls.build_key_request())
             else:
                 request_deadline_s = min(deadline_s, time.monotonic() + _MAX_REQUEST_LIFETIME_S)
@@ -118,6 +119,8 @@ class DatagramClient:
                 server.identity = new_identity
                 server.call_key = reply.call_key
                 server.key_created_at_s = key_created_at_s
+                if method is GET_CALL_KEY:
+                    return new_identity, Result(reply.age_ms, body=encode_message(Empty()))
                 continue
             if server.call_key == call_key and (reply.is_expired or key_created_at_s < server.key_created_at_s):
                 server.key_created_at_s = key_created_at_s
