@@ -12,7 +12,7 @@ from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput
 from dpsplit.edge.reporting.layout_copy import LayoutCopy, LayoutSubscription
-from dpsplit.edge.reporting.liveness_queue import LivenessQueue
+from dpsplit.edge.reporting.liveness_queue import LivenessQueue, distribute_items
 from dpsplit.edge.reporting.report_log import ReportLog
 from dpsplit.edge.reporting.report_outbox import ReportOutbox
 from dpsplit.feed import camera_setups, count_copies, database, layout_supply, snapshots
@@ -182,9 +182,9 @@ def test_a_watched_camera_s_frames_reach_only_its_partition():
     worker.feed.run_command(command := FeedCommand(0.0, watched_device_ids=DEVICE_IDS), {})
     worker.add_frames(WALK)
     output = decode_message(worker.feed.run_command(command, {}), FeedOutput)
-    for partition in HALVES:
-        queue = LivenessQueue(partition=partition)
-        queue.add_frame_parts(output.frame_parts)
+    queues = {partition: LivenessQueue(partition=partition) for partition in (*HALVES, ALL_CAMERAS)}
+    distribute_items(queues.values(), [], output.frame_parts)
+    for partition, queue in queues.items():
         parts = [decode_message(content, FramePart) for content in queue.take_frame_parts()]
         frame_ids = {frame.device_id for part in parts for frame in part.frames}
         picture_ids = {device_id for part in parts for device_id in part.pictures}

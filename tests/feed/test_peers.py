@@ -10,7 +10,7 @@ import pytest
 
 from dpsplit.administration.counts import read_count_pages
 from dpsplit.common.errors import UnavailableError
-from dpsplit.feed import count_records, database
+from dpsplit.feed import catch_up, count_records, database
 from dpsplit.feed.server import run_feed_service
 from dpsplit.monitoring.counts import fetch_counts
 from dpsplit.protocol import control_room_messages as messages
@@ -80,7 +80,9 @@ def build_backlog_wrapper(service_names):
     return wrap_handler
 
 
-async def test_a_query_waits_for_the_peer_although_every_edge_answers(room):
+@pytest.mark.parametrize("max_queried_edge_count", [0, 16])
+async def test_a_query_waits_for_the_peer_although_every_edge_answers(room, monkeypatch, max_queried_edge_count):
+    monkeypatch.setattr(catch_up, "_MAX_QUERIED_EDGE_COUNT", max_queried_edge_count)
     network = CutNetwork()
     async with run_first_service(room, network), room.run_scripted_edge(), room.run_scripted_edge("edge-1"):
         await asyncio.sleep(1)
@@ -88,6 +90,35 @@ async def test_a_query_waits_for_the_peer_although_every_edge_answers(room):
         asyncio.get_running_loop().call_later(1, lambda: (events.append("peer"), network.held_names.clear()))
         await retry_unavailable(lambda: count_crossings_at(room, room.configuration.feed_services[0]))
         assert events == ["peer"]
+
+
+async def test_a_service_with_many_edges_lets_them_hold_its_polls_and_never_answers_below_its_peer(room, monkeypatch):
+    monkeypatch.setattr(catch_up, "_MAX_QUERIED_EDGE_COUNT", 0)
+    first, second = room.configuration.feed_services
+    held_report_counts = []
+
+    def wrap_handler(handler):
+        async def handle_call(caller, request):
+            response = await handler(caller, request)
+            if request.max_wait_s:
+                held_report_counts.append(len(response.reports))
+                await asyncio.sleep(0.3)  # so that the peer has each report first
+            return response
+
+        return handle_call
+
+    async with (
+        run_first_service(room, CutNetwork()),
+        room.run_scripted_edge(wrap_handler=wrap_handler) as worker,
+        room.run_scripted_edge("edge-1"),
+    ):
+        expected_count = 0
+        while expected_count < 3 or not any(held_report_counts):
+            expected_count += 1
+            assert expected_count < 30
+            worker.add_frames(WALK)
+            await poll_until(lambda: retry_unavailable(lambda: count_crossings_at(room, second)), expected_count.__eq__)
+            assert await retry_unavailable(lambda: count_crossings_at(room, first)) == expected_count
 
 
 async def test_a_client_completes_the_answers_of_a_service_that_reaches_neither_one_edge_nor_its_peer(

@@ -64,6 +64,9 @@ _POLL_LIMITS, _BACKLOG_LIMITS = (2**16, DEFAULT_TIMEOUT_S), (2**20, 15)
 _PEER_INTERVAL_S = 1
 _ABSENT_EDGE_INTERVAL_S = 1
 _MAX_POLLS_PER_S = 200
+# With more edges, each is polled once per report, and a query relies on those polls (journal/count-partitions.md).
+_MAX_QUERIED_EDGE_COUNT = 16
+_MAX_REPORT_WAIT_S = COUNT_REPORT_INTERVAL_S / 2 + 0.1  # an edge announces the optional report between two regular ones
 _PAGE_TIMEOUT_S = 10
 _OPEN_MINUTE_DURATION_S = 75
 _MAX_PEER_POLL_AGE_S = 10
@@ -86,6 +89,7 @@ class _ReadProgress:
     # An edge's counts before this minute are stored, as far as it held them at this monotonic time.
     first_unread_minute: int = 0
     first_unread_at_s: float = -math.inf
+    overdue_at_s: float = -math.inf  # by which an edge's next regular poll has ended, unless either side is slow
     is_queried: asyncio.Event = field(default_factory=asyncio.Event)  # a query waits for a poll that has yet to begin
 
 
@@ -163,6 +167,11 @@ class CatchUp:
         min_time_s = time.monotonic() - _MAX_EDGE_WAIT_S
         return {name for name, edge in self._edges.items() if edge.read_at_s > min_time_s}
 
+    def is_edge_on_schedule(self, edge_name: str) -> bool:
+        """Return whether the edge has answered its last poll, and no later one is overdue."""
+        edge = self._edges.get(edge_name)
+        return edge is not None and edge.is_reachable and time.monotonic() < edge.overdue_at_s
+
     def list_edge_names(self) -> list[str]:
         return list(self._edges)
 
@@ -235,12 +244,23 @@ class CatchUp:
         await self.wait_for_start()
         for peer in peers:
             peer.is_queried.set()
+        if self._has_regular_polls():
+            await wait_with_timeout(self._wait_until(lambda: self._are_settled(peers, start_s)), _MAX_START_WAIT_S)
+            if all(peer.read_at_s >= start_s for peer in peers):  # whatever a peer has returned is stored here
+                return
         timeout_s = _MAX_EDGE_WAIT_S if peers else _MAX_QUERY_DELAY_S
         is_current = await wait_with_timeout(self._wait_for_servers(edges, start_s), timeout_s)
         if peers and not (is_current and await self._wait_for_copies(start_s)):
             raise UnavailableError("the feed service is catching up on counts that another service may have returned")
         if peers and not any(server.is_reachable for server in (*edges, *peers)):
             raise UnavailableError("the feed service reaches no edge and no other service, so its counts may be old")
+
+    def _has_regular_polls(self) -> bool:
+        """Return whether a large fleet's counts are current without a further poll of every edge."""
+        now_s = time.monotonic()
+        return len(self._edges) > _MAX_QUERIED_EDGE_COUNT and all(
+            now_s < edge.overdue_at_s and not edge.remaining_count for edge in self._edges.values()
+        )
 
     async def _wait_for_minutes(self, start_minute: int, end_minute: int, *, is_immediate: bool) -> bool:
         """Return True during a backlog that lies after these minutes, once no reachable peer has more of them.
@@ -308,13 +328,16 @@ class CatchUp:
         numbers = await self._thread.run_function(lambda: self._thread.state.read_stored_numbers(endpoint.name))
         can_publish = self._runtime.configuration.feed is not None
         transferred_keys: list[ReportKey] = []
+        max_wait_s = 0.0
         while True:
+            max_wait_s = 0.0 if progress.is_queried.is_set() else max_wait_s
             progress.is_queried.clear()
             size_bytes, timeout_s = _BACKLOG_LIMITS if progress.remaining_count else _POLL_LIMITS
             start_s, is_ready = time.monotonic(), self._is_publisher_ready()
             next_poll_s = start_s + _POLL_INTERVAL_S
             gaps = {key: item for key, item in self._thread.state.gaps.items() if key in numbers}
-            unpublished = {key: item for key, item in self._thread.state.unpublished_numbers.items() if key in numbers}
+            unpublished_numbers = self._thread.state.unpublished_numbers
+            unpublished = {key: unpublished_numbers[key] for key in numbers if key in unpublished_numbers}
             request = ReadReportsRequest(
                 can_publish,
                 size_bytes,
@@ -325,7 +348,9 @@ class CatchUp:
                 transferred_keys,
                 gaps,
                 self._thread.state.partition,
+                max_wait_s,
             )
+            max_wait_s = 0.0
             try:
                 response = await self._runtime.client.call_method(endpoint, READ_REPORTS, request, timeout_s=timeout_s)
             except DpsplitError as error:
@@ -341,6 +366,8 @@ class CatchUp:
                 if response.next_report_delay_s is not None and not response.transferred_reports:
                     delay_s = min(response.next_report_delay_s, COUNT_REPORT_INTERVAL_S)
                     next_poll_s = time.monotonic() + delay_s + _REPORT_MARGIN_S
+                    if len(self._edges) > _MAX_QUERIED_EDGE_COUNT and not response.remaining_count:
+                        max_wait_s = _MAX_REPORT_WAIT_S
                 self._thread.state.peer_grants.record_edge_grants(response.last_numbers, response.peer_grants)
                 transferred_keys, transferred_reports = [], response.transferred_reports
                 if transferred_reports and await self._submit_reports(endpoint.name, transferred_reports):
@@ -357,6 +384,7 @@ class CatchUp:
                     self._signal_progress()
             if not progress.remaining_count:
                 progress.settled_at_s = start_s
+                progress.overdue_at_s = next_poll_s + max_wait_s + _POLL_INTERVAL_S
                 if progress.is_reachable:
                     progress.read_at_s = start_s
                 self._signal_progress()
@@ -446,6 +474,10 @@ class CatchUp:
             return await self._thread.run_function(find_items)
 
         if not (items := await find_lacking_items()):
+            return []
+        edges = [self._edges[name] for name in {item.edge for item in items} & self._edges.keys()]
+        await self._wait_for_servers(edges, time.monotonic())
+        if not (items := await find_lacking_items()):  # the peer has merely stored them first
             return []
         await self._wait_for_servers(self._edges.values(), time.monotonic())
         while items := await find_lacking_items():

@@ -1,14 +1,13 @@
 """Adds the edges' reports to the stored counts, each once."""
 
 import collections
-import contextlib
 import hashlib
 import itertools
 import logging
 import sqlite3
 import struct
 import zlib
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -30,6 +29,8 @@ from dpsplit.protocol.count_messages import (
     decode_camera,
     decompress_report,
     encode_camera,
+    join_reports,
+    split_crossings,
 )
 
 _CAMERA_STRUCT = struct.Struct("<qq")
@@ -43,8 +44,17 @@ _logger = logging.getLogger(__name__)
 
 
 class StoredReport(NamedTuple):
-    report: CountReport  # without objects' events, and without the crossings that another session had supplied
+    report: CountReport  # only the crossings of lines that no other session had supplied, and their streams
     source: NumberedReport
+
+
+class ParsedReport(NamedTuple):
+    """A well-formed report, whose rows have yet to be added."""
+
+    report: CountReport
+    source: NumberedReport
+    cameras: bytes  # by stream: a result of `_add_camera`
+    has_observed_time: bool
 
 
 class CountWriter:
@@ -59,14 +69,17 @@ class CountWriter:
         self._class_set_ids: dict[tuple[str, ...], int] = {}
         self._records: list[bytes] = []
 
-    def add_reports(
-        self, edge_name: str, reports: Iterable[NumberedReport], on_late_offer: Callable[[StoredReport], None]
-    ) -> list[StoredReport]:
-        """Return the reports that were new. After a gap, observed time counts only once its crossings are known.
+    def accept_reports(
+        self, edge_name: str, reports: Iterable[NumberedReport]
+    ) -> tuple[list[ParsedReport], list[ParsedReport]]:
+        """Record the numbers of the new reports, which the caller must pass to `add_reports` in this transaction.
 
-        `on_late_offer` gets each report with `should_publish` that was stored before, as one from a peer's relay is.
+        After a gap, observed time counts only once its crossings are known.
+
+        Returns:
+            The new reports, and those with `should_publish` that were stored before, as one from a peer's relay is.
         """
-        stored = []
+        new_reports, late_offers = [], []
         for run_id, run_reports in itertools.groupby(reports, lambda report: report.run_id):
             # A run keeps its first edge's name, since a data directory can pass to another edge.
             query = "SELECT edge, number, min_trusted_number FROM runs WHERE run_id = ? ORDER BY number DESC"
@@ -78,41 +91,51 @@ class CountWriter:
                     gap_trusted_number = min_trusted_number
                     if item.number > number + 1:
                         min_trusted_number = item.number + MAX_DEFERRED_REPORT_COUNT + 1
-                    if result := self._add_report(item, item.number >= min_trusted_number):
+                    if result := self._parse_report(item, item.number >= min_trusted_number):
                         self.gaps.add_gap(run_id, number + 1, item.number - 1, gap_trusted_number)
                         number = item.number
                 elif self.gaps.is_missing(run_id, item.number):
-                    result = self._add_report(item, self.gaps.is_trusted(run_id, item.number))
+                    result = self._parse_report(item, self.gaps.is_trusted(run_id, item.number))
                     self.gaps.remove_number(run_id, item.number, is_stored=result is not None)
-                elif item.should_publish:
-                    with contextlib.suppress(InvalidInputError):
-                        on_late_offer(StoredReport(self._build_records(decompress_report(item.content))[0], item))
+                elif item.should_publish and item.content and (offer := self._parse_report(item)):
+                    late_offers.append(offer)
                 if result:
-                    report_counts.update(np.unique(result.report.streams["minute"] // 60).tolist())
-                    stored.append(result)
+                    report_counts.update(_list_hours(result.report))
+                    new_reports.append(result)
             self._execute("REPLACE INTO runs VALUES (?, ?, ?, ?)", [origin, run_id, number, min_trusted_number])
             for hour, count in report_counts.items():
                 self.add_coverage(hour, origin, run_id, stored_count=count)
-        return stored
+        return new_reports, late_offers
+
+    def add_reports(self, items: Sequence[ParsedReport]) -> tuple[CountReport, list[StoredReport]]:
+        """Add the rows of `items` in one pass, which costs far less than one for each. Also return them joined."""
+        joined, records, stored_reports = self._build_records(items)
+        self._records.append(records.tobytes())
+        return joined, stored_reports
+
+    def select_crossings(self, items: Sequence[ParsedReport]) -> list[StoredReport]:
+        """Return the crossings of reports that were stored before."""
+        return self._build_records(items)[2] if items else []
 
     def add_tail(self, edge_name: str, content: bytes) -> None:
         """The coverage names a tail by its digest, so that a peer that has stored another tail copies this one."""
-        if result := self._add_report(NumberedReport(0, 0, content)):
+        if result := self._parse_report(NumberedReport(0, 0, content)):
+            self.add_reports([result])
             run_id = int.from_bytes(hashlib.sha256(content).digest()[:6])
-            for hour in np.unique(result.report.streams["minute"] // 60).tolist():
+            for hour in _list_hours(result.report):
                 self.add_coverage(hour, edge_name, run_id, copied_count=1)
 
-    def _add_report(self, source: NumberedReport, has_observed_time: bool = True) -> StoredReport | None:
+    def _parse_report(self, source: NumberedReport, has_observed_time: bool = True) -> ParsedReport | None:
         """Return None for a malformed report. A refusal would block all that follow it."""
+        get_known = self._cameras.get
         try:
-            report, records = self._build_records(decompress_report(source.content))
+            report = decompress_report(source.content)
+            count_records.check_records(report.records["series"], report.records["total"], report.records["peak"])
+            cameras = b"".join([get_known(camera) or self._add_camera(camera) for camera in report.cameras])
         except InvalidInputError as error:
             _logger.error("dropped a report: %s", error)
             return None
-        if not has_observed_time:
-            records["peak"][records["series"] == OBSERVATION_SERIES] = 0
-        self._records.append(records.tobytes())
-        return StoredReport(report, source)
+        return ParsedReport(report, source, cameras, has_observed_time)
 
     def add_records(self, records: Records) -> None:
         self._records.append(records.tobytes())
@@ -170,24 +193,30 @@ class CountWriter:
             self.add_class_set(class_set_id, class_names)
         return self._class_set_ids[class_names]
 
-    def _build_records(self, report: CountReport) -> tuple[CountReport, Records]:
-        """Return the report without the crossings that another session has supplied, and its records."""
+    def _build_records(self, items: Sequence[ParsedReport]) -> tuple[CountReport, Records, list[StoredReport]]:
+        """Return the joined report, its records less the crossings that another session has supplied, and its parts."""
+        report = join_reports([item.report for item in items])
         reported = report.records
-        count_records.check_records(reported["series"], reported["total"], reported["peak"])
-        get_known = self._cameras.get
-        content = b"".join([get_known(camera) or self._add_camera(camera) for camera in report.cameras])
-        layout_ids, device_indexes = np.frombuffer(content, "<i8").reshape(-1, 2).T
-        if (is_duplicate := self._claims.claim_crossings(report, device_indexes)).any():
+        stream_counts = [len(item.report.streams) for item in items]
+        layout_ids, device_indexes = np.frombuffer(b"".join([item.cameras for item in items]), "<i8").reshape(-1, 2).T
+        is_duplicate = self._claims.claim_crossings(report, device_indexes)
+        if is_duplicate.any():
             corrections = [
                 (*item, -1, 0) for item in report.crossings[is_duplicate][["stream_index", "series"]].tolist()
             ]
             reported = np.concatenate([reported, np.array(corrections, reported.dtype)])
-            report = report._replace(crossings=report.crossings[~is_duplicate])
-        report = report._replace(crossings=report.crossings.compress(report.crossings["series"] < FIRST_EVENT_SERIES))
         records, indexes = np.empty(len(reported), RECORD_DTYPE), reported["stream_index"].astype(np.intp)
         for name in ("series", "total", "peak"):
             records[name] = reported[name]
         class_set_ids = np.array([self._get_class_set_id(names) for names in report.class_sets], np.int32)
         records["class_set_id"] = class_set_ids[report.streams["class_set_index"]][indexes]
         records["layout_id"], records["minute"] = layout_ids[indexes], report.streams["minute"][indexes]
-        return report, records
+        is_untrusted = np.array([not item.has_observed_time for item in items], np.bool_).repeat(stream_counts)
+        records["peak"][is_untrusted[indexes] & (records["series"] == OBSERVATION_SERIES)] = 0
+        crossings = report.crossings.compress(~is_duplicate & (report.crossings["series"] < FIRST_EVENT_SERIES))
+        parts = split_crossings(report._replace(crossings=crossings), stream_counts)
+        return report, records, [StoredReport(part, item.source) for part, item in zip(parts, items, strict=True)]
+
+
+def _list_hours(report: CountReport) -> list[int]:
+    return sorted({minute // 60 for minute in set(report.streams["minute"].tolist())})

@@ -77,17 +77,15 @@ class CrossingClaims:
     def claim_crossings(self, report: CountReport, device_indexes: NDArray[np.intp]) -> NDArray[np.bool_]:
         """Claim the ranges of the report's crossings, and return which of them another session had supplied."""
         is_duplicate = np.zeros(len(report.crossings), np.bool_)
-        (remaining,) = np.bincount(report.crossings["stream_index"], minlength=len(report.streams)).nonzero()
-        while len(remaining):  # each pass takes one stream per device
-            devices, positions = np.unique(device_indexes[remaining], return_index=True)
-            indexes = remaining[positions]
-            remaining = np.delete(remaining, positions)
+        stream_indexes = np.ascontiguousarray(report.crossings["stream_index"])
+        for indexes in _list_passes(np.bincount(stream_indexes).nonzero()[0], device_indexes):
+            devices = device_indexes[indexes]
             streams = report.streams.take(indexes)
             claims = np.column_stack([self._device_keys[devices], *(streams[name] for name in _STREAM_FIELDS)])
             is_contested = self._find_contested_claims(devices, claims)
             is_kept = np.ones(len(claims), np.bool_)
             for position in is_contested.nonzero()[0].tolist():
-                (selected,) = (report.crossings["stream_index"] == indexes[position]).nonzero()
+                (selected,) = (stream_indexes == indexes[position]).nonzero()
                 crossings = report.crossings[selected]
                 is_duplicate[selected] = self._find_duplicates(devices[position], claims[position], crossings)
                 kept = crossings[~is_duplicate[selected]]
@@ -185,6 +183,14 @@ class CrossingClaims:
         """
         self._execute(statement, [self._min_minute, device_key])
         self._evicted_ends[device] = max(end, tuple(self._evicted_ends[device].tolist()))
+
+
+def _list_passes(stream_indexes: NDArray[np.intp], device_indexes: NDArray[np.intp]) -> list[NDArray[np.intp]]:
+    """Divide `stream_indexes`, so that pass i has the i-th stream of each device."""
+    stream_indexes = stream_indexes[device_indexes[stream_indexes].argsort(kind="stable")]
+    devices = device_indexes[stream_indexes]
+    ranks = np.arange(len(devices)) - devices.searchsorted(devices)
+    return np.split(stream_indexes[ranks.argsort(kind="stable")], np.bincount(ranks).cumsum())[:-1]
 
 
 def _decompress_claims(content: bytes) -> Claims:

@@ -2,6 +2,7 @@
 
 import collections
 import itertools
+import math
 import secrets
 import time
 from dataclasses import dataclass, field
@@ -9,6 +10,7 @@ from typing import NamedTuple
 
 from dpsplit.common.errors import UnavailableError
 from dpsplit.protocol.feed_messages import (
+    WATCH_REPORT_COUNT,
     FramePart,
     ReadFramesRequest,
     ReadFramesResponse,
@@ -23,8 +25,6 @@ _EDGE_TIMEOUT_S = 3
 _MAX_FIRST_FRAME_AGE_S = 2
 _MAX_FRAME_COUNT = 400
 _MAX_RESPONSE_FRAME_COUNT = 60
-# An edge learns of a watch from one report's acknowledgement, and its workers have it two reports later.
-_PROPAGATION_REPORT_COUNT = 3
 
 
 class _Entry(NamedTuple):
@@ -47,15 +47,17 @@ class LiveFrames:
         self._peer_watches: dict[str, _Watch] = {}  # those of other services, whose readers may fail over to this one
         self._report_counts: collections.Counter[str] = collections.Counter()
         self._report_times_s: dict[str, float] = {}
+        self._last_report_time_s = math.inf  # of any edge
         self._cursor = self._first_cursor = 1 + secrets.randbits(51)  # apart from those of any other process
 
     def list_watched_devices(self, edge_name: str) -> list[str]:
         """Return the cameras whose frames the edges must forward, for the acknowledgement of one edge's report."""
         now_s = time.monotonic()
-        if now_s > max(self._report_times_s.values(), default=now_s) + _EDGE_TIMEOUT_S:
+        if now_s > self._last_report_time_s + _EDGE_TIMEOUT_S:
             for watch in self._watches.values():  # this process was paused or cut off, so no reader could renew one
                 watch.read_at_s = now_s
         self._report_times_s[edge_name] = now_s
+        self._last_report_time_s = now_s
         self._report_counts[edge_name] += 1
         self._watches = {
             name: watch for name, watch in self._watches.items() if now_s < watch.read_at_s + _WATCH_TIMEOUT_S
@@ -100,7 +102,7 @@ class LiveFrames:
             unread = (item for item in watch.frames.values() if item.received_at_s > now_s - _MAX_FIRST_FRAME_AGE_S)
         items = list(itertools.islice(unread, _MAX_RESPONSE_FRAME_COUNT))
         return ReadFramesResponse(
-            is_watched=min(report_counts, default=0) >= _PROPAGATION_REPORT_COUNT,
+            is_watched=min(report_counts, default=0) >= WATCH_REPORT_COUNT,
             cursor=items[-1].cursor if items else self._cursor,
             frames=[item.frame for item in items],
             picture=watch.picture if request.needs_picture and items else None,

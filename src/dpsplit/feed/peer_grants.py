@@ -23,11 +23,14 @@ class PeerGrants:
 
     def record_edge_grants(self, last_numbers: Mapping[int, int], grants: Iterable[GrantRange]) -> None:
         """`grants` are all that the other publishers hold up to `last_numbers`. The edge has lost any later report."""
-        ages_s = {}
-        for grant, age_s in self._ages_s.items():
-            if (first_number := max(grant.first_number, last_numbers.get(grant.run_id, 0) + 1)) <= grant.last_number:
+        ages_s = self._ages_s.copy()
+        for grant in [item for item in ages_s if item.run_id in last_numbers]:
+            age_s = ages_s.pop(grant)
+            first_number = max(grant.first_number, last_numbers[grant.run_id] + 1)
+            if first_number <= grant.last_number:
                 ages_s[grant._replace(first_number=first_number)] = age_s
-        self._ages_s = ages_s | dict.fromkeys(grants, 0.0)
+        ages_s.update(dict.fromkeys(grants, 0.0))
+        self._ages_s = ages_s
 
     def record_peer_queue(
         self, publisher_id: int, unpublished_numbers: Mapping[int, int], stored_numbers: Mapping[int, int]

@@ -20,6 +20,7 @@ from dpsplit.transport.rpc_client import ReplicaClient
 from dpsplit.transport.runtime import Runtime
 
 _POLL_INTERVAL_S = 1
+_MAX_EDGE_POLLS_PER_S = 40  # of the edges that supply their reports, which shows that they run
 _LIST_INTERVAL_S = 2
 _LIST_TIMEOUT_S = 1
 _OUTDATED_POLL_COUNT = 10  # between reads of a list of outdated cameras whose length is unchanged
@@ -40,7 +41,7 @@ async def watch_servers(runtime: Runtime, thread: StateThread, catch_up: CatchUp
     async def follow_server(endpoint: Endpoint) -> None:
         async with asyncio.TaskGroup() as server_group:
             follower = server_group.create_task(catch_up.follow_server(endpoint))
-            await _watch_server(runtime, thread, endpoint, lambda: (endpoint.role, endpoint.name) in listed)
+            await _watch_server(runtime, thread, catch_up, endpoint, lambda: (endpoint.role, endpoint.name) in listed)
             follower.cancel()
 
     with contextlib.suppress(UnavailableError):  # the statement may name further edges and services
@@ -64,7 +65,7 @@ async def watch_servers(runtime: Runtime, thread: StateThread, catch_up: CatchUp
 
 
 async def _watch_server(
-    runtime: Runtime, thread: StateThread, endpoint: Endpoint, is_listed: Callable[[], bool]
+    runtime: Runtime, thread: StateThread, catch_up: CatchUp, endpoint: Endpoint, is_listed: Callable[[], bool]
 ) -> None:
     role, name, incidents, table = endpoint.role, endpoint.name, thread.state.incidents, thread.state.table
     failure_count, outdated_ids = -_START_FAILURE_COUNT, set[str]()
@@ -94,3 +95,7 @@ async def _watch_server(
         if is_removed:
             return
         await asyncio.sleep(_POLL_INTERVAL_S)
+        if role is Role.EDGE and not failure_count:
+            for _ in range((len(catch_up.list_edge_names()) - 1) // _MAX_EDGE_POLLS_PER_S):
+                if catch_up.is_edge_on_schedule(name):
+                    await asyncio.sleep(_POLL_INTERVAL_S)

@@ -16,7 +16,7 @@ from dpsplit.feed import count_copies, count_tables
 from dpsplit.feed.camera_setups import CAMERA_PREFIX
 from dpsplit.feed.cameras import ALERT_DESCRIPTIONS, CameraRecord, CameraTable
 from dpsplit.feed.count_records import SHARD_COUNT
-from dpsplit.feed.count_writer import CountWriter, StoredReport
+from dpsplit.feed.count_writer import CountWriter, ParsedReport, StoredReport
 from dpsplit.feed.database import run_transaction
 from dpsplit.feed.incidents import IncidentLog
 from dpsplit.feed.move_flags import read_move_flags
@@ -28,13 +28,13 @@ from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.control_room_messages import AlertKind
 from dpsplit.protocol.count_messages import (
     REPORT_RETENTION_S,
+    CountReport,
     GrantRange,
     HourPage,
     NumberedReport,
     compress_report,
     list_flag_ends,
     list_moves,
-    select_crossings,
 )
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.partitions import ALL_CAMERAS, Partition
@@ -142,30 +142,36 @@ class FeedState:
 
     def store_reports(self, items: Sequence[tuple[str, list[NumberedReport] | bytes]]) -> list[list[StoredReport]]:
         """Store some edges' numbered reports or tails, and return for each item the reports that were new."""
-        results: list[list[StoredReport]] = []
-        late_moves: set[tuple[str, float]] = set()
+        new_reports: list[list[ParsedReport]] = []
+        late_offers: list[tuple[str, list[ParsedReport]]] = []
         for edge_name, reports in items:
             if isinstance(reports, bytes):
                 self.counts.add_tail(edge_name, reports)
-            else:
-                self._track_relayed_runs(reports)
-                self._read_missing_contents(reports)
-            queue_events = functools.partial(self._queue_events, edge_name)
-            results.append(
-                [] if isinstance(reports, bytes) else self.counts.add_reports(edge_name, reports, queue_events)
-            )
-            for stored in results[-1]:
-                queue_events(stored)
-                self._retain_late_hours(stored)
-                if self.has_peers:
-                    crossing_count = 0 if stored.source.should_publish else len(stored.report.crossings)
-                    self.relayed_reports.add_report(edge_name, stored.source, crossing_count, self.get_time_s())
-                for device_id, moved_at_s in list_moves(stored.report):
-                    self.table.record_move(device_id, moved_at_s, self.get_time_s())
-                    if moved_at_s < self.get_time_s() - _MAX_MOVE_DELAY_S:
-                        late_moves.add((device_id, moved_at_s))
-                for device_id, flag, ended_at_s in list_flag_ends(stored.report, self.table.alerted_ids):
-                    self.table.end_flag(device_id, cast(AlertKind, flag), ended_at_s, self.get_time_s())
+                new_reports.append([])
+                continue
+            self._track_relayed_runs(reports)
+            self._read_missing_contents(reports)
+            accepted_reports, offers = self.counts.accept_reports(edge_name, reports)
+            new_reports.append(accepted_reports)
+            late_offers.append((edge_name, offers))
+        joined, stored_reports = self.counts.add_reports(list(itertools.chain.from_iterable(new_reports)))
+        remaining_reports = iter(stored_reports)
+        results = [list(itertools.islice(remaining_reports, len(group))) for group in new_reports]
+        for (edge_name, _), group in zip(items, results, strict=True):
+            self._queue_events(edge_name, group)
+            for report, source in group if self.has_peers else ():
+                crossing_count = 0 if source.should_publish else len(report.crossings)
+                self.relayed_reports.add_report(edge_name, source, crossing_count, self.get_time_s())
+        for edge_name, offers in late_offers:
+            self._queue_events(edge_name, self.counts.select_crossings(offers))
+        self._retain_late_hours(joined)
+        late_moves: set[tuple[str, float]] = set()
+        for device_id, moved_at_s in list_moves(joined):
+            self.table.record_move(device_id, moved_at_s, self.get_time_s())
+            if moved_at_s < self.get_time_s() - _MAX_MOVE_DELAY_S:
+                late_moves.add((device_id, moved_at_s))
+        for device_id, flag, ended_at_s in list_flag_ends(joined, self.table.alerted_ids):
+            self.table.end_flag(device_id, cast(AlertKind, flag), ended_at_s, self.get_time_s())
         self.counts.flag_moves(self.table.move_intervals)
         for device_id, moved_at_s in late_moves:
             if (interval := self.table.move_intervals[device_id])[0] == moved_at_s:  # the interval's first move
@@ -180,7 +186,9 @@ class FeedState:
         reports = self.relayed_reports.read_granted_reports(grant)
         for edge_name, report in reports:
             self.relayed_reports.mark_published(report)
-            self.counts.add_reports(edge_name, [report], functools.partial(self._queue_events, edge_name))
+            new_reports, offers = self.counts.accept_reports(edge_name, [report])
+            self.counts.add_reports(new_reports)
+            self._queue_events(edge_name, self.counts.select_crossings(offers))
         self._write_counts()
         return len(reports)
 
@@ -270,17 +278,17 @@ class FeedState:
                 for _, relayed_report in self.relayed_reports.read_granted_reports(grant):
                     report.content = relayed_report.content
 
-    def _queue_events(self, edge_name: str, stored: StoredReport) -> None:
-        source, crossing_count, now_s = stored.source, len(stored.report.crossings), self.get_time_s()
-        if source.should_publish and crossing_count:
-            source = structs.replace(source, content=compress_report(select_crossings(stored.report)))
-            self.unpublished_reports.add_report(edge_name, source, crossing_count, now_s)
-            self.relayed_reports.mark_published(source)
+    def _queue_events(self, edge_name: str, stored_reports: Iterable[StoredReport]) -> None:
+        for report, source in stored_reports:
+            if source.should_publish and len(report.crossings):
+                events = structs.replace(source, content=compress_report(report))
+                self.unpublished_reports.add_report(edge_name, events, len(report.crossings), self.get_time_s())
+                self.relayed_reports.mark_published(source)
 
-    def _retain_late_hours(self, stored: StoredReport) -> None:
+    def _retain_late_hours(self, report: CountReport) -> None:
         """Start the retention of an old hour again, so that an edge's slow clock expires no count."""
         time_s = self.get_time_s() if self._retention_time_s is None else self._retention_time_s
-        hours = stored.report.streams["minute"] // 60
+        hours = report.streams["minute"] // 60
         for hour in np.unique(hours[hours < time_s // 3600 - _MAX_TIMELY_AGE_HOURS]).tolist():
             self.connection.execute("REPLACE INTO late_hours VALUES (?, ?)", [hour, time_s])
 

@@ -14,9 +14,10 @@ A count is a record of (series, total, peak) for one camera and minute:
 """
 
 import functools
+import itertools
 import secrets
 import zlib
-from collections.abc import Container
+from collections.abc import Container, Sequence
 from typing import Annotated, NamedTuple
 
 import numpy as np
@@ -190,12 +191,47 @@ def list_flag_ends(report: CountReport, device_ids: Container[str] | None = None
     ]
 
 
-def select_crossings(report: CountReport) -> CountReport:
-    """Return the crossings and their streams, without any record."""
+def join_reports(reports: Sequence[CountReport]) -> CountReport:
+    """Return one report with the rows of all `reports`, in their order."""
+    class_sets: dict[tuple[str, ...], int] = {}
+    class_set_indexes = [class_sets.setdefault(names, len(class_sets)) for item in reports for names in item.class_sets]
+    stream_counts = [len(item.streams) for item in reports]
+    streams = _join_rows([item.streams for item in reports], STREAM_DTYPE)
+    offsets = np.cumsum([0, *(len(item.class_sets) for item in reports)])[:-1].repeat(stream_counts)
+    streams["class_set_index"] = np.array(class_set_indexes, np.intp)[offsets + streams["class_set_index"]]
+    stream_offsets = np.cumsum([0, *stream_counts], dtype=np.uint32)[:-1]
+    records = _join_rows([item.records for item in reports], REPORTED_RECORD_DTYPE)
+    records["stream_index"] += stream_offsets.repeat([len(item.records) for item in reports])
+    crossings = _join_rows([item.crossings for item in reports], CROSSING_DTYPE)
+    crossings["stream_index"] += stream_offsets.repeat([len(item.crossings) for item in reports])
+    cameras = [camera for item in reports for camera in item.cameras]
+    return CountReport(cameras, list(class_sets), streams, records, crossings)
+
+
+def _join_rows(arrays: Sequence[NDArray[np.void]], dtype: np.dtype[np.void]) -> NDArray[np.void]:
+    """`np.concatenate` compares and copies a structured type field by field, which takes 20 times as long."""
+    return np.frombuffer(bytearray().join([array.tobytes() for array in arrays]), dtype)
+
+
+def split_crossings(report: CountReport, stream_counts: Sequence[int]) -> list[CountReport]:
+    """Return the crossings and their streams, without any record, of each report that `join_reports` has joined."""
     crossings = report.crossings.copy()
-    indexes, crossings["stream_index"] = np.unique(crossings["stream_index"], return_inverse=True)
+    offsets = np.cumsum([0, *stream_counts])
+    report_indexes = np.arange(len(stream_counts)).repeat(stream_counts)[crossings["stream_index"]]
+    crossing_offsets = report_indexes.searchsorted(np.arange(len(offsets))).tolist()
+    indexes, new_indexes = np.unique(crossings["stream_index"], return_inverse=True)
+    stream_offsets = indexes.searchsorted(offsets)
+    crossings["stream_index"] = new_indexes - stream_offsets[report_indexes]
     cameras = [report.cameras[index] for index in indexes.tolist()]
-    return CountReport(cameras, report.class_sets, report.streams.take(indexes), report.records[:0], crossings)
+    streams = report.streams.take(indexes)
+    return [
+        CountReport(
+            cameras[start:end], report.class_sets, streams[start:end], report.records[:0], crossings[first:last]
+        )
+        for (start, end), (first, last) in zip(
+            itertools.pairwise(stream_offsets.tolist()), itertools.pairwise(crossing_offsets), strict=True
+        )
+    ]
 
 
 class _EncodedReport(NamedTuple):
@@ -272,6 +308,7 @@ class ReadReportsRequest(Struct, frozen=True):
     transferred_keys: list[ReportKey] = []  # of the previous response's `transferred_reports`, which are now queued
     gaps: dict[Count, list[NumberRange]] = {}  # by run, ascending: the reports that the service has passed over
     partition: Partition = ALL_CAMERAS  # each report has only these cameras
+    max_wait_s: Annotated[float, Meta(ge=0, le=COUNT_REPORT_INTERVAL_S)] = 0.0  # for a report, if none is unread
 
     def is_in_gap(self, run_id: int, number: int) -> bool:
         return any(first <= number <= last for first, last in self.gaps.get(run_id, ()))

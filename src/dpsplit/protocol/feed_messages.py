@@ -12,6 +12,8 @@ from dpsplit.protocol.method import Method
 REPORT_INTERVAL_S = 0.25
 MAX_REPORT_BYTES = 8 * 2**20
 LIVENESS_INTERVAL_S = 5
+# An edge learns of a watch from one report's acknowledgement, and its workers have it two reports later.
+WATCH_REPORT_COUNT = 3
 ABSENT_LAYOUT_CHECKSUM = -1
 FLAG_HOLD_S = 30  # so that a state which comes and goes is one alert
 

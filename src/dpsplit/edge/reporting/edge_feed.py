@@ -16,14 +16,14 @@ import msgspec
 
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.common.events import Event
-from dpsplit.common.tasks import run_concurrently, run_for_each, sleep_until_tick
+from dpsplit.common.tasks import run_concurrently, run_for_each, sleep_until_tick, wait_with_timeout
 from dpsplit.configuration.endpoints import Endpoint, get_partition
 from dpsplit.edge.reporting.detection_publisher import DetectionPublisher
 from dpsplit.edge.reporting.edge_clock import ClockState, EdgeClock
 from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate, StreamSummary
 from dpsplit.edge.reporting.flag_history import FlagHistory
 from dpsplit.edge.reporting.layout_copy import LayoutCopy, LayoutSubscription
-from dpsplit.edge.reporting.liveness_queue import LivenessQueue
+from dpsplit.edge.reporting.liveness_queue import LivenessQueue, distribute_items
 from dpsplit.edge.reporting.report_builder import ReportBuilder
 from dpsplit.edge.reporting.report_outbox import ReportOutbox
 from dpsplit.protocol import count_messages
@@ -87,6 +87,7 @@ class EdgeFeed:
         self._is_loaded = asyncio.Event()
         self._report_due_at_s = 0.0  # the monotonic time at which the next or the current report is built
         self._write_duration_s = 0.0
+        self._is_report_written = asyncio.Event()  # a new event follows each report
         self._loaded_at_s = time.monotonic()
         self._layout_ids = {_EMPTY_LAYOUT: 0}
         self._shape_names: dict[int, ShapeNames] = {}
@@ -146,6 +147,8 @@ class EdgeFeed:
 
     async def _read_reports(self, request: ReadReportsRequest) -> ReadReportsResponse:
         await self._is_loaded.wait()
+        if request.max_wait_s and not self._outbox.has_new_report(request.stored_numbers):
+            await wait_with_timeout(self._is_report_written.wait(), request.max_wait_s)
         if request.partition not in self._list_partitions():  # its cameras' other services publish their crossings
             request = msgspec.structs.replace(request, can_publish=False)
         next_report_s = self._report_due_at_s + self._write_duration_s  # of a report that this read may miss
@@ -211,9 +214,7 @@ class EdgeFeed:
             self._builder.add_crossing(crossing, output.class_names, list_clock_flags(crossing.time_s))
         for event in output.events:
             self._builder.add_event(event, output.class_names, list_clock_flags(event.time_s))
-        for queue in self._queues.values():
-            queue.add_streams(output.liveness)
-            queue.add_frame_parts(output.frame_parts)
+        distribute_items(self._queues.values(), output.liveness, output.frame_parts)
 
     async def _write_reports(self) -> NoReturn:
         """The tracks of a slow camera lag by up to 1 s, so its crossings may need a report between two regular ones."""
@@ -239,6 +240,8 @@ class EdgeFeed:
         report = self._builder.take_report()
         await self._outbox.add_report(report, self._builder.build_tail(), self._encode_context())
         self._write_duration_s = min(time.monotonic() - start_s, _MAX_EXPECTED_WRITE_DURATION_S)
+        self._is_report_written.set()
+        self._is_report_written = asyncio.Event()
 
     async def _serve_liveness(self, endpoint: Endpoint) -> None:
         partition = get_partition(endpoint)

@@ -3,11 +3,11 @@
 import collections
 import itertools
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 from dpsplit.protocol.codec import decode_message
-from dpsplit.protocol.feed_messages import MAX_REPORT_BYTES, FramePartHeader, StreamLiveness
-from dpsplit.protocol.partitions import ALL_CAMERAS, Partition
+from dpsplit.protocol.feed_messages import MAX_REPORT_BYTES, WATCH_REPORT_COUNT, FramePartHeader, StreamLiveness
+from dpsplit.protocol.partitions import ALL_CAMERAS, Partition, hash_device
 
 _MAX_FRAME_BYTES = MAX_REPORT_BYTES // 2  # 256 watched cameras on busy streets give about 2 MB per report
 # Every stream is summarised at the same instant, so a large district's streams are spread over several reports.
@@ -20,17 +20,21 @@ class LivenessQueue:
     def __init__(
         self, get_monotonic_time_s: Callable[[], float] = time.monotonic, partition: Partition = ALL_CAMERAS
     ) -> None:
-        self._partition = partition
+        self.partition = partition
         self._get_monotonic_time_s = get_monotonic_time_s
         self.watched_device_ids: list[str] = []
         self.has_failed = False  # the latest report got no answer
         self._watched_at_s: dict[str, float] = {}  # by device
+        self._urgent_report_count = 0  # which the service still awaits before it confirms a new watch
         self._streams: dict[str, StreamLiveness] = {}
         self._frame_parts: collections.deque[tuple[float, bytes]] = collections.deque()  # each with its time
         self._sent_frame_parts: list[tuple[float, bytes]] = []
         self._frame_bytes = 0
 
     def record_answer(self, watched_device_ids: list[str]) -> None:
+        self._urgent_report_count = max(0, self._urgent_report_count - 1)
+        if not self._watched_at_s.keys() >= set(watched_device_ids):
+            self._urgent_report_count = WATCH_REPORT_COUNT - 1
         renewed_ids = [*watched_device_ids, *(self._watched_at_s if self.has_failed else ())]
         self._watched_at_s |= dict.fromkeys(renewed_ids, self._get_monotonic_time_s())
         self.has_failed, self._sent_frame_parts = False, []
@@ -49,8 +53,6 @@ class LivenessQueue:
     def add_streams(self, streams: Iterable[StreamLiveness]) -> None:
         """Of two sessions of one camera, the one with the newer release describes it."""
         for stream in streams:
-            if not self._partition.has_device(stream.device_id):
-                continue
             queued = self._streams.get(stream.device_id, stream)
             if not (stream.is_closed and stream.last_release_time_s < queued.last_release_time_s):
                 self._streams[stream.device_id] = stream
@@ -58,10 +60,6 @@ class LivenessQueue:
     def add_frame_parts(self, parts: Iterable[bytes]) -> None:
         """A service gets the frames that another replica watches too, since their readers may fail over to it."""
         for part in parts:
-            if self._partition != ALL_CAMERAS and not self._partition.has_device(
-                decode_message(part, FramePartHeader).device_id
-            ):
-                continue
             self._frame_parts.append((self._get_monotonic_time_s(), part))
             self._frame_bytes += len(part)
         self._expire_frame_parts()
@@ -69,7 +67,7 @@ class LivenessQueue:
     def is_urgent(self) -> bool:
         """Return whether the next report must not be skipped."""
         is_full = len(self._streams) >= _MAX_REPORT_STREAM_COUNT
-        return bool(is_full or self.has_failed or self.watched_device_ids or self._frame_parts)
+        return bool(is_full or self.has_failed or self._urgent_report_count or self._frame_parts)
 
     def take_streams(self) -> list[StreamLiveness]:
         return [self._streams.pop(name) for name in list(itertools.islice(self._streams, _MAX_REPORT_STREAM_COUNT))]
@@ -90,3 +88,20 @@ class LivenessQueue:
         min_time_s = self._get_monotonic_time_s() - _MAX_OUTAGE_S
         while self._frame_parts and (self._frame_bytes > _MAX_FRAME_BYTES or self._frame_parts[0][0] < min_time_s):
             self._frame_bytes -= len(self._frame_parts.popleft()[1])
+
+
+def distribute_items(
+    queues: Collection[LivenessQueue], streams: Sequence[StreamLiveness], frame_parts: Sequence[bytes]
+) -> None:
+    """Give each queue the items of its partition. An item is hashed once for each number of partitions."""
+    for count in {queue.partition.count for queue in queues}:
+        partition_streams = collections.defaultdict[int, list[StreamLiveness]](list)
+        for stream in streams:
+            partition_streams[hash_device(stream.device_id) % count].append(stream)
+        partition_parts = collections.defaultdict[int, list[bytes]](list)
+        for part in frame_parts:
+            partition_parts[hash_device(decode_message(part, FramePartHeader).device_id) % count].append(part)
+        for queue in queues:
+            if queue.partition.count == count:
+                queue.add_streams(partition_streams[queue.partition.index])
+                queue.add_frame_parts(partition_parts[queue.partition.index])

@@ -65,6 +65,7 @@ class ReportOutbox:
         self._saved_owners = collections.deque[tuple[Partition, dict[ReportKey, int]]]()
         # The log offers each report once, also in a read that ends after its timeout.
         self._log_offers = collections.deque[tuple[Partition, int, list[NumberedReport]]]()
+        self._last_key: ReportKey = (0, 0)  # of the latest report
         self._is_closed = False
 
     @property
@@ -89,12 +90,18 @@ class ReportOutbox:
         if report.cameras or tail.cameras:
             numbered = NumberedReport(self._report_run_id, next(self._numbers), compress_report(report))
             self._unwritten_reports.append(numbered)
+            self._last_key = numbered.run_id, numbered.number
         if self._write_task is None:
             self._write_task = asyncio.create_task(self._write_changes(tail, context))
             await asyncio.wait([self._write_task], timeout=_DISK_TIMEOUT_S)
         if (task := self._write_task).done():
             self._write_task = None
             task.result()
+
+    def has_new_report(self, stored_numbers: Mapping[int, int]) -> bool:
+        """Return whether a service lacks the latest report of this process."""
+        run_id, number = self._last_key
+        return stored_numbers.get(run_id, 0) < number
 
     async def read_reports(self, request: ReadReportsRequest) -> ReadReportsResponse:
         if self._is_closed:
