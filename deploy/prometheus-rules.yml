@@ -1,4 +1,5 @@
 # Example alert rules. They assume one scrape job, named dpsplit, for all servers (docs/control-room.md).
+# docs/on-call.md has the action for each.
 groups:
   - name: dpsplit-cameras
     rules:
@@ -9,6 +10,10 @@ groups:
         expr: dpsplit_camera_alert{kind=~"crowded|low_level|low_frame_rate|weak_tracks|slow_board"} == 1
         for: 15m
         annotations: {summary: "The counts of camera {{ $labels.device }} are flagged as {{ $labels.kind }}"}
+      - alert: CameraLate
+        expr: dpsplit_camera_alert{kind=~"slow_link|slow_edge|late_frames"} == 1
+        for: 15m
+        annotations: {summary: "Over 10% of the results of camera {{ $labels.device }} are local: {{ $labels.kind }}"}
       - alert: CamerasWithoutFeed
         expr: dpsplit_camera_alerts{kind=~"closed|outdated"} > 0
         annotations: {summary: "{{ $value }} cameras are {{ $labels.kind }}, and have no feed"}
@@ -34,6 +39,17 @@ groups:
         expr: rate(dpsplit_feed_unpublished_crossings_total[5m]) > 0
         for: 5m
         annotations: {summary: "Crossings expire before the MQTT broker takes them; they are still counted"}
+  - name: dpsplit-districts
+    rules:
+      - alert: DistrictLate
+        expr: dpsplit_edge_late == 1
+        annotations: {summary: "Over 5% of the results at {{ $labels.instance }} are local. Cause: {{ $labels.reason }}"}
+      - alert: DistrictBelowTarget
+        expr: |
+          sum by (instance) (rate(dpsplit_edge_frames_total{outcome="on_time"}[15m]))
+            / sum by (instance) (rate(dpsplit_edge_frames_total[15m])) < 0.99
+        for: 15m
+        annotations: {summary: "{{ $value | humanizePercentage }} of the frames at {{ $labels.instance }} are on time"}
   - name: dpsplit-servers
     rules:
       - alert: ServerDown

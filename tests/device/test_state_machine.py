@@ -119,11 +119,13 @@ class World:
         self.frame_index += 1
         self.give_input(self.slots[-1])
 
-    def answer_request(self, request, status=Status.OK, body=b"\0", **fields):
+    def answer_request(self, request, status=Status.OK, body=b"\0", edge_latency_ms=0, **fields):
         session_number, header, _ = request
         if header.kind == Kind.RELEASE and status == Status.OK:
             self.answers.add((header.sequence, body))
-        reply = REPLY_STRUCT.pack(*ReplyHeader(header.kind, header.sequence, status, 0, 2**60, 1, 0, **fields))
+        reply = REPLY_STRUCT.pack(
+            *ReplyHeader(header.kind, header.sequence, status, edge_latency_ms, 2**60, 1, 0, **fields)
+        )
         self.give_input(transitions.DatagramReceived(session_number, reply + body))
 
     def advance_clock(self, duration_s):

@@ -132,9 +132,9 @@ class ControlRoom:
         response = await self.call_method(QUERY_COUNTS, CountsRequest([0, 2**30], device_id))
         return sum(series.values[0] or 0 for series in response.series if series.kind == "line")
 
-    async def fetch_metrics(self):
+    async def fetch_metrics(self, endpoint=None):
         url, context = (
-            f"https://127.0.0.1:{self.configuration.feed_services[0].port}/metrics",
+            f"https://127.0.0.1:{(endpoint or self.configuration.feed_services[0]).port}/metrics",
             self.monitor.credentials.client_context,
         )
         async with aiohttp.ClientSession() as session, session.get(url, ssl=context) as response:

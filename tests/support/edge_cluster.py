@@ -50,6 +50,7 @@ class RawSession:
         self.socket = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
         self._address = address
         self.first_spend = self._address_token = 0
+        self.fields = {}  # of each request's header
 
     async def exchange_message(self, kind, body=b"", digest=b""):
         """Return the header of the reply, or None if there is none within a second."""
@@ -58,7 +59,7 @@ class RawSession:
         header = RequestHeader(kind, self.sequence, datagrams.get_digest_prefix(digest), COST, spend)
         envelope = datagrams.ENVELOPE_STRUCT.pack(datagrams.PROTOCOL_VERSION, self.ticket.session_id, self.sequence)
         header = header._replace(session_epoch=self.epoch, remaining_ms=120, address_token=self._address_token)
-        plaintext = datagrams.REQUEST_STRUCT.pack(*header) + body
+        plaintext = datagrams.REQUEST_STRUCT.pack(*header._replace(**self.fields)) + body
         self.socket.sendto(
             envelope + self._cipher.encrypt(datagrams.NONCE_PREFIX + envelope, plaintext, None), self._address
         )
@@ -81,6 +82,13 @@ class RawSession:
 
     async def release_until(self, predicate, model=None):
         return await poll_until(lambda: self.send_release(model), lambda reply: reply and predicate(reply))
+
+
+async def open_raw_session(device, edge, accountant, *, port=None, **fields):
+    grant = Signer(accountant.credentials).sign_statement(Grant(device.name, 1, 2**60, key=describe_key(device)))
+    request = messages.OpenSessionRequest(grant, "edge-0", CAMERA, **fields)
+    ticket = await device.client.call_method(edge, messages.OPEN_SESSION, request, timeout_s=TIMEOUT_S)
+    return RawSession(ticket, (edge.host, port or ticket.datagram_port))
 
 
 class EdgeCluster(DetectionCluster):
@@ -106,15 +114,8 @@ class EdgeCluster(DetectionCluster):
 
     async def open_session(self, device, edge=None, *, port=None, **fields):
         edge = edge or self.configuration.edges[0]
-        signer = Signer(self.deployment.build_runtime(Role.ACCOUNTANT).credentials)
-        request = messages.OpenSessionRequest(
-            signer.sign_statement(Grant(device.name, 1, 2**60, key=describe_key(device))),
-            "edge-0",
-            CAMERA,
-            **fields,
-        )
-        ticket = await device.client.call_method(edge, messages.OPEN_SESSION, request, timeout_s=TIMEOUT_S)
-        session = RawSession(ticket, (edge.host, port or ticket.datagram_port))
+        accountant = self.deployment.build_runtime(Role.ACCOUNTANT)
+        session = await open_raw_session(device, edge, accountant, port=port, **fields)
         session.first_spend = next(self._first_spends)
         self._sockets.enter_context(session.socket)
         return session

@@ -9,7 +9,9 @@ from dpsplit.cli import model_options
 from dpsplit.cli.output import JsonOption, build_progress_printer, print_json, print_table, stdout_console
 from dpsplit.cli.source_options import FaceSizesOption
 from dpsplit.common.errors import DpsplitError, InvalidInputError
+from dpsplit.common.version import get_software_version
 from dpsplit.device.network_pacer import MAX_STRIDE
+from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
 
 _MIN_CONTROL_GAIN = 0.1  # of the range between chance and certainty
@@ -165,7 +167,19 @@ def audit_model(
         picture_path=picture,
         build_progress_callback=build_progress_printer,
     )
-    report = {"profile": profile, "network": loaded_model.network_names[0], "stride": stride, "seed": seed}
+    network_name = loaded_model.network_names[0]
+    report = {
+        "network_digest": loaded_model.select_network(network_name).digest.hex(),
+        "network": network_name,
+        "profile": profile,
+        "software_version": get_software_version(),
+        "stride": stride,
+        "seed": seed,
+        "duration_s": duration or APPEARANCE_DURATION_S,
+        "has_real_faces": faces is not None,
+        "has_real_footage": bool(video),
+        "has_real_doors": bool(door_video),
+    }
     report |= trained | {"attackers": attackers}
     (print_json if as_json else _print_summary)(report)
     _check_controls(attackers)

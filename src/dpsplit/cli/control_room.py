@@ -16,7 +16,17 @@ from dpsplit.cli.operator import (
     build_monitor_runtime,
     run_calls,
 )
-from dpsplit.cli.output import JsonOption, Result, describe_changes, format_table, format_time, print_note, print_table
+from dpsplit.cli.output import (
+    JsonOption,
+    Result,
+    describe_changes,
+    format_local_reasons,
+    format_on_time,
+    format_table,
+    format_time,
+    print_note,
+    print_table,
+)
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 
 if TYPE_CHECKING:
@@ -25,8 +35,8 @@ if TYPE_CHECKING:
 lines_app = CommandGroup("Import and export the cameras' counting lines and zones.")
 _TIME_HELP = "A local time such as 2027-01-31T08:00, or an age such as 2h or 7d."
 _DEVICE_COLUMNS = (
-    *("Device", "State", "Alerts", "Last release", "Releases/s", "Edge", "Model", "Software", "Profile"),
-    *("Certificate ends", "Epsilon spent", "Budget ends"),
+    *("Device", "State", "Alerts", "On time", "Local because of", "Round trip ms", "Network", "Last release"),
+    *("Releases/s", "Edge", "Model", "Software", "Profile", "Certificate ends", "Epsilon spent", "Budget ends"),
 )
 
 
@@ -120,7 +130,7 @@ def list_devices(
     search: Annotated[str, typer.Option(help="Part of a name, edge, profile, state or alert.")] = "",
     has_alert: Annotated[bool, typer.Option("--alerts", help="Only cameras with an alert.")] = False,
 ) -> Result:
-    """Print each camera's state, alerts, versions, certificate and budget."""
+    """Print each camera's state, alerts, on-time share, versions, certificate and budget."""
     import msgspec
 
     from dpsplit.monitoring.cameras import fetch_cameras
@@ -136,6 +146,10 @@ def _format_camera(camera: "CameraStatus") -> list[object]:
         camera.device_id,
         _format_state(camera),
         ",".join(alert.kind for alert in camera.alerts),
+        format_on_time(camera.on_time_fraction),
+        format_local_reasons(camera.local_fractions),
+        camera.round_trip_ms,
+        camera.network,
         camera.last_release_at_s and format_time(camera.last_release_at_s),
         None if camera.is_edge_unreachable else camera.releases_per_s,
         camera.edge,

@@ -75,6 +75,16 @@ def format_guarantees(guarantees: Mapping[str, Mapping[str, Any]]) -> Iterator[s
     return format_table(["Epsilon", "Delta", "For any two videos, of"], rows)
 
 
+def format_on_time(fraction: float | None) -> str:
+    return "-" if fraction is None else f"{fraction:.2%}"
+
+
+def format_local_reasons(fractions: Mapping[Any, float] | None) -> str:
+    """Return the reasons that have a share of the frames, the largest first."""
+    items = sorted((fractions or {}).items(), key=lambda item: -item[1])
+    return ", ".join(f"{reason} {fraction:.2%}" for reason, fraction in items if fraction) or "-"
+
+
 def format_time(time_s: float) -> str:
     return f"{datetime.datetime.fromtimestamp(time_s, datetime.UTC):%Y-%m-%d %H:%M:%S} UTC"
 

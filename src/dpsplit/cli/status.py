@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Any
 
 from dpsplit.cli.operator import ConfigurationOption, MonitorRuntime, run_calls
-from dpsplit.cli.output import Result, format_number, format_table
+from dpsplit.cli.output import Result, format_local_reasons, format_number, format_on_time, format_table
 
 _SAMPLE_INTERVAL_S = 1
 _SHOWN_OUTCOME_COUNT = 3
@@ -21,10 +21,11 @@ _DISTRICT_COLUMNS = {
     "hold_p99_ms": "p99 ms",
     "latest_version": "Version",
 }
+_TIMELINESS_COLUMNS = ("Edge", "On time", "Local because of", "Round trip ms", "Small networks")
 
 
 def get_status(runtime: MonitorRuntime, configuration_path: ConfigurationOption = Path()) -> Result:
-    """Print the state of servers, districts, budgets and rounds. Exit with status 1 if a server cannot serve."""
+    """Print servers, districts, budgets and rounds. Fail if a server cannot serve or a district is late."""
     import asyncio
 
     from dpsplit.configuration.deployment import get_deployment_directory
@@ -47,12 +48,26 @@ def _describe_state(server: dict[str, Any]) -> str:
     return server["error"] or (f"blocked by {', '.join(server['blocked_by'])}" if server["blocked_by"] else "ok")
 
 
+def _format_timeliness(district: dict[str, Any]) -> list[str]:
+    return [
+        district["edge"],
+        format_on_time(district["on_time_fraction"]),
+        format_local_reasons(district["local_fractions"]),
+        format_number(district["round_trip_ms"]),
+        format_number(district["small_network_count"]),
+    ]
+
+
 def _format_status(status: dict[str, Any]) -> Iterator[str]:
     servers = ([row["name"], row["role"], _describe_state(row)] for row in status["servers"])
     yield from (*format_table(["Server", "Role", "State"], servers), "")
     districts = ([row["edge"], *(format_number(row[key]) for key in _DISTRICT_COLUMNS)] for row in status["districts"])
     yield from (*format_table(["Edge", *_DISTRICT_COLUMNS.values()], districts), "")
+    timeliness_rows = (_format_timeliness(row) for row in status["districts"])
+    yield from (*format_table(_TIMELINESS_COLUMNS, timeliness_rows), "")
     for row in status["districts"]:
+        if row["error"]:
+            yield f"Late at {row['edge']}: {row['error']}"
         for reason, count in (row["idle_reason_counts"] or {}).items():
             names = [name for name, item in row["idle_devices"].items() if item == reason][:_SHOWN_DEVICE_COUNT]
             examples = ", ".join([*names, "..."] if count > len(names) else names)

@@ -24,6 +24,7 @@ from dpsplit.protocol.datagrams import (
     RequestHeader,
     Status,
 )
+from dpsplit.protocol.timeliness import OUTCOME_COUNT, OUTCOME_MODULUS, Outcome
 
 # The least time between two heartbeats of which the first has no reply.
 HEARTBEAT_RETRY_S = 0.25
@@ -40,6 +41,21 @@ _WINDOW_DURATION_S = 0.9
 _MIN_WINDOW_OUTCOME_COUNT = 3
 _MAX_UNANSWERED_HEARTBEAT_COUNT = 32  # whose times are kept
 _RELEASE_KIND = Kind.RELEASE.value
+# A late reply is attributed to the phase that exceeds its usual limit the most.
+_MAX_NETWORK_TIME_S = 0.11
+_MAX_EDGE_TIME_S = 0.015
+_MIN_REMAINING_TIME_S = 0.1  # from a transmission to its deadline; a short round trip lets a slot wait this long
+
+
+def _find_slowest_phase(slot: PendingSlot, edge_latency_ms: int, now_s: float) -> int:
+    """Return the `Outcome` of a late reply. The edge's latency is capped, so at the cap it is the cause."""
+    edge_time_s = edge_latency_ms * 0.001
+    edge_excess_s = edge_time_s - _MAX_EDGE_TIME_S
+    link_excess_s = now_s - slot.sent_at_s - edge_time_s - _MAX_NETWORK_TIME_S
+    board_excess_s = _MIN_REMAINING_TIME_S - (slot.deadline_s - slot.sent_at_s)
+    if edge_latency_ms == MAX_EDGE_LATENCY_MS or edge_excess_s > max(link_excess_s, board_excess_s):
+        return Outcome.EDGE.value
+    return Outcome.LINK.value if link_excess_s > board_excess_s else Outcome.BOARD.value
 
 
 @declare_fields
@@ -89,9 +105,11 @@ class EdgeSession(FlatObject):
     silent_since_s: float  # when the oldest overdue release or unanswered heartbeat after that one was sent
     window: Window
     is_usual: bool  # its latest reply served a request, and nothing has needed a heartbeat or a trial since
-    # What requests state. Both change only at a window's end.
+    _outcome_counts: Annotated[list[int], ctypes.c_int64 * OUTCOME_COUNT]
+    # What requests state. These change only at a window's end.
     _round_trip_ms: int
     _late_percent: int
+    _stated_outcome_counts: Annotated[list[int], ctypes.c_int64 * OUTCOME_COUNT]
     _heartbeat_sequence: int
     _heartbeat_sent_at_s: float
     unanswered_heartbeat_count: int  # the used length of the next two
@@ -152,6 +170,7 @@ class EdgeSession(FlatObject):
             self.address_token,
             self._round_trip_ms,
             self._late_percent,
+            self._stated_outcome_counts[slot.sequence % OUTCOME_COUNT],
         )
 
     def send_heartbeat(self, now_s: float) -> int:
@@ -173,7 +192,7 @@ class EdgeSession(FlatObject):
         self.is_usual = False
         self.sent_at_s = now_s
         self.silent_since_s = min(self.silent_since_s, now_s)
-        return RequestHeader(kind, self._heartbeat_sequence, 0, 0, 0, 0, self.epoch, 0, self.address_token, 0, 0)
+        return RequestHeader(kind, self._heartbeat_sequence, 0, 0, 0, 0, self.epoch, 0, self.address_token, 0, 0, 0)
 
     def _send_request(self, header: RequestHeader, body: bytes) -> None:
         self._actions.append(SendDatagram(REQUEST_STRUCT.pack(*header) + body, self.number))
@@ -217,6 +236,7 @@ class EdgeSession(FlatObject):
             self._record_ambiguous_response(slot.sent_at_s, now_s)
         else:
             self._record_response(slot.sent_at_s, header.edge_latency_ms, now_s)
+        self._count_reply(slot, header, now_s)
         window = self.window
         if header.status == Status.OK and now_s > slot.deadline_s:
             window.late_count += 1
@@ -227,6 +247,19 @@ class EdgeSession(FlatObject):
             window.shed_count += 1
         elif not slot.is_scored:
             window.failed_count += 1
+
+    def count_outcome(self, outcome: int) -> None:
+        self._outcome_counts[outcome] += 1
+
+    def _count_reply(self, slot: PendingSlot, header: ReplyHeader, now_s: float) -> None:
+        if header.status == Status.STOPPED:  # an operator's stop is no fault
+            return
+        if header.status != Status.OK:
+            self.count_outcome(Outcome.EDGE.value)
+        elif now_s <= slot.deadline_s:
+            self.count_outcome(Outcome.ON_TIME.value)
+        else:
+            self.count_outcome(_find_slowest_phase(slot, header.edge_latency_ms, now_s))
 
     def _record_response(self, sent_at_s: float, edge_latency_ms: int, now_s: float) -> None:
         """Take the reply to a request that was sent only once in this session."""
@@ -252,4 +285,6 @@ class EdgeSession(FlatObject):
         window = self.window
         self._late_percent = 100 - 100 * window.timely_count // window.outcome_count
         self._round_trip_ms = min(max(1, round(self.round_trip_s * 1000)), MAX_ROUND_TRIP_MS)
+        for outcome in range(OUTCOME_COUNT):
+            self._stated_outcome_counts[outcome] = self._outcome_counts[outcome] % OUTCOME_MODULUS
         window.reset_counts(now_s)

@@ -50,7 +50,13 @@ class Camera:
         letterbox, fps = self.view.letterbox, min(self.view.fps, _MAX_REPORTED_FPS)
         geometry = letterbox.source_width, letterbox.source_height, letterbox.pixel_aspect_ratio
         return CameraDescription(
-            *geometry, fps, privacy.profile, get_software_version(), is_recorded=self.is_recording, run_tag=_RUN_TAG
+            *geometry,
+            fps,
+            privacy.profile,
+            get_software_version(),
+            is_recorded=self.is_recording,
+            run_tag=_RUN_TAG,
+            is_network_large=self.network == "large",
         )
 
     def build_settings(self, privacy: PrivacySettings) -> CameraSettings:

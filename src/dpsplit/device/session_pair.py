@@ -30,6 +30,7 @@ from dpsplit.protocol.datagrams import (
     ReplyHeader,
     Status,
 )
+from dpsplit.protocol.timeliness import Outcome
 
 MAX_TRANSMISSION_COUNT = 3
 # A session ends after this long without a reply. A device keeps releasing through a shorter stall of its link, whose
@@ -138,6 +139,12 @@ class SessionPair(FlatObject):
         primary.send_release(slot, primary.epoch, now_s)
         if self._trial:
             self._probe_with_release(self._trial, slot, now_s)
+
+    def count_withheld_slot(self, outcome: int) -> None:
+        """Count a slot that has no release, although the budget allows one."""
+        primary = self.primary
+        if primary is not None:
+            primary.count_outcome(outcome)
 
     def count_first_transmission(self, slot: PendingSlot, primary: EdgeSession, now_s: float) -> None:
         slot.transmission_count = 1
@@ -311,6 +318,8 @@ class SessionPair(FlatObject):
                 primary.window.failed_count += 1
             if now_s > slot.sent_at_s + max(MAX_SILENCE_S, _MIN_TIMEOUT_COUNT * primary.timeout_s):
                 self.overdue.remove(slot)
+                if slot.owner is primary:
+                    primary.count_outcome(Outcome.LINK.value)
 
     def _find_silent_session(self, primary: EdgeSession, now_s: float) -> EdgeSession | None:
         for session in (self.standby, primary):

@@ -34,6 +34,7 @@ from dpsplit.protocol.datagrams import (
     ReplyHeader,
     get_digest_prefix,
 )
+from dpsplit.protocol.timeliness import Outcome
 
 MAX_SLOT_DELAY_S = 0.135  # a slot whose release would leave this much too late has none
 _MIN_IDLE_DURATION_S = 2.0  # and at least three frames
@@ -319,9 +320,11 @@ class DeviceStateMachine(FlatObject):
         if reason is not None:
             return reason
         if self.now_s > due.send_at_s + MAX_SLOT_DELAY_S:
+            self.sessions.count_withheld_slot(Outcome.BOARD.value)
             return Reason.DEVICE_OVERLOADED
         backoff = self.sessions.backoff
         if backoff is not None and not backoff.admit_frame(self.now_s):
+            self.sessions.count_withheld_slot(Outcome.EDGE.value)
             return Reason.EDGE_OVERLOADED
         self._max_cost = min(max_cost, budget.unspent_grant)
         self._remaining_budget = budget.remaining_budget

@@ -6,6 +6,7 @@ from dpsplit.edge.compilation import compile_cached, compile_inline
 from dpsplit.edge.secure_socket import add_to_window
 from dpsplit.edge.sessions import MAX_REQUEST_RATE
 from dpsplit.protocol.datagrams import Kind, Status
+from dpsplit.protocol.timeliness import OUTCOME_COUNT
 from dpsplit.tracking.compilation import Array, Record
 
 RATE_WINDOW_S = 1.0
@@ -53,6 +54,8 @@ def check_request(session: Record, header: Record, body_bytes: int, models: Arra
         session.is_standby = False
     if header.kind == Kind.RELEASE.value:
         session.late_percent = header.late_percent
+        session.round_trip_ms = header.round_trip_ms
+        session.outcome_counts[np.int64(header.sequence) % OUTCOME_COUNT] = header.outcome_count
         return check_release(session, header, body_bytes, models)[0]
     if header.kind == Kind.CLOSE.value:
         session.last_seen_s = -np.inf

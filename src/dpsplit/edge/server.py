@@ -27,6 +27,7 @@ from dpsplit.protocol.fleet_statement import REPORT_STATEMENT
 from dpsplit.protocol.health_messages import Problem
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.signatures import verify_statement
+from dpsplit.protocol.timeliness import Outcome
 from dpsplit.transport.certificate_validity import OwnValidity
 from dpsplit.transport.rpc_server import Handlers, serve_methods
 from dpsplit.transport.runtime import Runtime
@@ -171,6 +172,9 @@ class _Edge:
             dropped_reply_count=statistics.dropped_reply_count,
             problems=self._list_problems(),
             opened_session_counts=self._opened_session_counts,
+            outcome_counts={outcome.name.lower(): int(statistics.outcome_counts[outcome]) for outcome in Outcome},
+            timeliness=statistics.summarize_outcomes(reports),
+            small_network_count=sum(report.small_network_count for report in reports),
         )
 
     async def _follow_policy(self) -> None:

@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from dpsplit.edge.worker_messages import AddSession, SetAdvertisement, SetGroupStates
 from dpsplit.protocol.datagrams import NO_EDGE_KEY, STANDBY_HEARTBEAT_INTERVAL_S, EdgeState
+from dpsplit.protocol.timeliness import OUTCOME_COUNT
 
 MAX_SESSION_COUNT = 2**14
 # Per session and second. A device at 60 frames/s that retries every release stays below the limit.
@@ -29,7 +30,9 @@ _RECORD_DTYPE = np.dtype(
         ("is_paused", np.bool_),
         ("edge_state", np.uint8),
         ("offered_edge_key", np.uint32),
-        ("late_percent", np.uint8),  # as the device last stated it
+        ("late_percent", np.uint8),  # this and the next two: as the device last stated them
+        ("round_trip_ms", np.uint16),
+        ("outcome_counts", np.uint16, OUTCOME_COUNT),
         ("invited_round", np.uint32),
         ("pinned_version", np.uint32),
         ("epoch", np.uint32),  # 0 until the device gives its counting to this session

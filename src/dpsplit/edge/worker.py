@@ -21,6 +21,7 @@ from dpsplit.edge.sessions import SessionTable
 from dpsplit.edge.warm_up import measure_head_duration_s
 from dpsplit.edge.worker_messages import WorkerReport
 from dpsplit.protocol.datagrams import EdgeState
+from dpsplit.protocol.timeliness import Outcome
 
 # The least time between the starts of two batches, unless releases wait. Half of it would cost 2% of a core more.
 _BATCH_INTERVAL_S = 0.004
@@ -46,6 +47,7 @@ class Worker:
         self.service.load.set_head_duration(measure_head_duration_s())
         self._closed_session_ids: list[int] = []
         self._unreached_session_count = 0
+        self._outcome_counts = np.zeros(len(Outcome))
         self._silent_window_count = 0  # that have ended since the last command
         self._window_start_s = self._last_command_s = time.monotonic()
         self.sockets = self._socket.sockets
@@ -111,6 +113,7 @@ class Worker:
         self.service.load.end_rate_window()
         self._table.end_rate_window(now_s - self._window_start_s)
         self._window_start_s = now_s
+        self._outcome_counts += self._feed.update_outcomes(self._table.records, now_s)
         self._close_sessions(self._table.list_expired_ids(now_s).tolist())
         if now_s - self._last_command_s > _COMMAND_TIMEOUT_S:
             self._table.records["edge_state"] = EdgeState.SHEDDING
@@ -171,6 +174,7 @@ class Worker:
             missing_digest_prefixes=list(service.missing_digest_prefixes),
             status_counts=service.status_counts.tolist(),
             latency_counts=service.latency_counts.tolist(),
+            outcome_counts=self._outcome_counts.tolist(),
             dropped_request_count=dropped_request_count,
             dropped_reply_count=dropped_reply_count,
             has_reached_session=bool(table.records["has_request"][table.list_session_ids()].any()),
@@ -180,12 +184,15 @@ class Worker:
             frame_rate=frame_rate,
             late_percent=int(np.median(table.records["late_percent"][active_ids])) if len(active_ids) else 0,
             late_percent_sum=int(table.records["late_percent"][active_ids].sum()),
+            round_trips_ms=table.records["round_trip_ms"][active_ids].tobytes(),
+            small_network_count=self._feed.count_small_networks(active_ids),
             max_frame_rate=service.load.compute_max_frame_rate(now_s),
             spare_frame_rate=service.load.compute_spare_frame_rate(frame_rate, now_s),
             slowness=service.load.describe_slowness(now_s),
         )
         self._closed_session_ids, self._unreached_session_count, service.missing_digest_prefixes = [], 0, set()
         service.promoted_session_ids = []
+        self._outcome_counts[:] = 0
         service.status_counts[:] = service.latency_counts[:] = 0
         return report
 

@@ -108,6 +108,7 @@ class WorkerReport(Struct):
     missing_digest_prefixes: list[int] = []
     status_counts: list[int] = []
     latency_counts: list[int] = []
+    outcome_counts: list[float] = []  # estimated frames, by `Outcome`
     dropped_request_count: int = 0  # by the kernel, from a full socket buffer
     dropped_reply_count: int = 0  # which the kernel refused: a full socket buffer, or no route
     # At present.
@@ -118,6 +119,8 @@ class WorkerReport(Struct):
     frame_rate: float = 0.0  # of the present primary sessions: the declared or the measured one, whichever is higher
     late_percent: int = 0  # the median of what the active sessions state
     late_percent_sum: int = 0  # of the same
+    round_trips_ms: bytes = b""  # that the active sessions state, as uint16; 0 before a measurement
+    small_network_count: int = 0  # of the active sessions
     max_frame_rate: float = 0.0  # the capacity
     spare_frame_rate: float = 0.0  # negative if devices should move
     slowness: str = ""  # why the worker is slow

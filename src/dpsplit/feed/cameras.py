@@ -22,7 +22,8 @@ from dpsplit.protocol.control_room_messages import (
     CameraStatus,
 )
 from dpsplit.protocol.count_messages import FLAGS
-from dpsplit.protocol.feed_messages import FLAG_HOLD_S, LIVENESS_INTERVAL_S, StreamLiveness
+from dpsplit.protocol.feed_messages import FLAG_HOLD_S, LIVENESS_INTERVAL_S, NetworkName, StreamLiveness
+from dpsplit.protocol.timeliness import LocalReason, Timeliness
 from dpsplit.transport.credentials import EXPIRY_WARNING_DAYS
 
 SILENCE_TIMEOUT_S = 4 * LIVENESS_INTERVAL_S
@@ -32,6 +33,8 @@ _REPORT_WAIT_S = LIVENESS_INTERVAL_S + 2  # within which the edges report every 
 _DAY_S = 86400
 _STATE_PREFIX = "state:"  # of a search word that selects exactly one state
 _STOPPED_KINDS: tuple[AlertKind, ...] = ("silent", "exhausted", "closed", "outdated")  # any release ends these
+LATE_KINDS: dict[LocalReason, AlertKind] = {"link": "slow_link", "edge": "slow_edge", "board": "late_frames"}
+_REPORTED_KINDS = frozenset([*FLAGS, *LATE_KINDS.values()])  # each lasts until FLAG_HOLD_S after its last report
 ALERT_DESCRIPTIONS: dict[AlertKind, str] = {
     "covered": "The camera is covered, blinded or dark. Its time is missing from the counts.",
     "moved": "The whole view changed: the camera may have been moved. Check its lines, zones and masks.",
@@ -43,6 +46,9 @@ ALERT_DESCRIPTIONS: dict[AlertKind, str] = {
         "The camera's board is too slow or too busy: it runs the small network, which misses most cyclists, "
         "or does not detect in every frame. Its counts are flagged."
     ),
+    "slow_link": "Results are local, because the camera's link delays or loses its releases or their replies.",
+    "slow_edge": "Results are local, because the camera's edge refuses its releases or answers them too late.",
+    "late_frames": "Results are local, because the board is too slow, or the video reaches it late or with gaps.",
     "silent": "No release of the camera reaches the feed.",
     "exhausted": "The privacy budget is spent. The camera detects on its own, and has no feed.",
     "closed": "The camera has no budget in epsilon yet, and so no feed. Run `dpsplit budget open`.",
@@ -77,6 +83,8 @@ class CameraCopy(Struct, array_like=True):
     record: CameraRecord
     releases_per_s: float
     flag_times_s: dict[AlertKind, float]
+    timeliness: Timeliness | None = None
+    network: NetworkName | None = None
 
 
 @dataclass(slots=True)
@@ -86,6 +94,8 @@ class Camera:
     state: CameraState = "never_seen"
     first_summary_time_s: float = 0.0
     releases_per_s: float = 0.0
+    timeliness: Timeliness | None = None
+    network: NetworkName | None = None
     is_outdated: bool = False  # a server has refused its protocol version, and no edge has reported it since
     flag_times_s: dict[AlertKind, float] = field(default_factory=dict)  # when each was last reported
     acknowledged_at_s: Mapping[AlertKind, float] = field(default_factory=dict)
@@ -97,7 +107,7 @@ class CameraTable:
     def __init__(self, records: dict[str, CameraRecord], now_s: float) -> None:
         self.cameras = {device_id: Camera(record) for device_id, record in records.items()}
         for camera in self.cameras.values():
-            camera.flag_times_s = {kind: now_s for kind in camera.record.alert_times_s if kind in FLAGS}
+            camera.flag_times_s = {kind: now_s for kind in camera.record.alert_times_s if kind in _REPORTED_KINDS}
         self._state_counts = collections.Counter[CameraState](never_seen=len(records))
         self.alerted_ids = {device_id for device_id, record in records.items() if record.alert_times_s}
         self.changed_ids: set[str] = set()
@@ -131,7 +141,13 @@ class CameraTable:
         """Return the cameras that `edge_names` have recently reported, or all that an edge has ever reported."""
         min_time_s = 0 if edge_names is None else now_s - SILENCE_TIMEOUT_S
         return {
-            device_id: CameraCopy(copy.copy(camera.record), camera.releases_per_s, dict(camera.flag_times_s))
+            device_id: CameraCopy(
+                copy.copy(camera.record),
+                camera.releases_per_s,
+                dict(camera.flag_times_s),
+                camera.timeliness,
+                camera.network,
+            )
             for device_id, camera in self.cameras.items()
             if camera.record.summary_time_s > min_time_s and (edge_names is None or camera.record.edge in edge_names)
         }
@@ -146,6 +162,8 @@ class CameraTable:
             if lag_s > 0:
                 camera.record = structs.replace(other.record, moved_at_s=record.moved_at_s)
                 camera.releases_per_s, camera.is_outdated = other.releases_per_s, False
+                camera.timeliness = other.timeliness
+                camera.network = other.network
                 camera.first_summary_time_s = camera.first_summary_time_s or now_s
             alert_times_s, flag_times_s = dict(other.record.alert_times_s), other.flag_times_s
             if record.alert_times_s.get("moved", 0) > alert_times_s.get("moved", 0):  # only an operator ends it
@@ -230,6 +248,10 @@ class CameraTable:
             camera.releases_per_s = stream.releases_per_s
         if stream.view_state is not None and stream.view_state != "clear":
             camera.flag_times_s[stream.view_state] = now_s
+        camera.timeliness = stream.timeliness
+        camera.network = stream.network
+        if stream.timeliness and stream.timeliness.late_reason:
+            camera.flag_times_s[LATE_KINDS[stream.timeliness.late_reason]] = now_s
         self._update_state(camera, now_s)
 
     def restore_release_times(self, skipped_s: float, now_s: float) -> None:
@@ -535,6 +557,8 @@ def _describe_camera(device_id: str, camera: Camera, unreachable_edges: set[str]
     if is_edge_unreachable:
         text = f"Its edge {record.edge} does not answer, and no other edge reports the camera."
         descriptions = descriptions | {"silent": text}
+    is_reported = not record.is_closed and now_s - record.summary_time_s <= 2 * _REPORT_WAIT_S
+    timeliness = camera.timeliness if is_reported else None
     return CameraStatus(
         device_id=device_id,
         state=camera.state,
@@ -546,6 +570,10 @@ def _describe_camera(device_id: str, camera: Camera, unreachable_edges: set[str]
         is_edge_unreachable=is_edge_unreachable
         and camera.state in ("offloading", "idle")
         and now_s - record.summary_time_s > _REPORT_WAIT_S,
+        on_time_fraction=timeliness.compute_on_time_fraction() if timeliness else None,
+        local_fractions=timeliness.compute_local_fractions() if timeliness else None,
+        round_trip_ms=(timeliness.round_trip_ms or None) if timeliness else None,
+        network=camera.network if is_reported else None,
         model_version=record.model_version or None,
         software_version=settings.software_version if settings else None,
         profile=settings.profile if settings else None,

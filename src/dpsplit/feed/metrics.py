@@ -9,7 +9,7 @@ import numpy as np
 from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from dpsplit.feed.cameras import CameraTable
+from dpsplit.feed.cameras import LATE_KINDS, CameraTable
 
 MAX_NAMED_ALERT_COUNT = 500
 _QUANTILES = (0.5, 0.9, 0.99, 1.0)
@@ -44,7 +44,7 @@ class FleetCollector(Collector):
                 "camera_alert",
                 f"1 for each of the first {MAX_NAMED_ALERT_COUNT} unacknowledged alerts",
                 ["device", "kind"],
-                [(*labels, 1) for labels in heapq.nsmallest(MAX_NAMED_ALERT_COUNT, table.list_alerts())],
+                [(*labels, 1) for labels in heapq.nsmallest(MAX_NAMED_ALERT_COUNT, table.list_alerts(), _rank_alert)],
             ),
             _build_gauge(
                 "budget_spent_ratio",
@@ -63,6 +63,11 @@ class FleetCollector(Collector):
                 [(days, (days_left <= days).sum()) for days in _RUN_OUT_DAYS],
             ),
         ]
+
+
+def _rank_alert(alert: tuple[str, str]) -> tuple[bool, tuple[str, str]]:
+    """One late district can have thousands of alerts, which must not displace the others."""
+    return alert[1] in LATE_KINDS.values(), alert
 
 
 def _build_gauge(name: str, description: str, label_names: list[str], rows: Iterable[tuple[Any, ...]]) -> Metric:

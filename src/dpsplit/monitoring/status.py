@@ -21,6 +21,7 @@ from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.method import Method
 from dpsplit.protocol.round_messages import GET_COORDINATOR_STATUS
+from dpsplit.protocol.timeliness import LocalReason, Timeliness
 from dpsplit.store.etcd.messages import GET_MEMBER_STATUS, MemberStatus
 from dpsplit.transport.certificate_validity import OwnValidity
 from dpsplit.transport.credentials import EXPIRY_WARNING_DAYS, describe_expiry
@@ -47,7 +48,13 @@ _DISTRICT_FIELDS = (
     "spare_frame_rate",
     "replaced_worker_count",
     "latest_version",
+    "small_network_count",
 )
+_LATE_CAUSES: dict[LocalReason, str] = {
+    "link": "the cameras' links delay or lose datagrams",
+    "edge": "the edge refuses releases or answers them too late",
+    "board": "the boards are too slow, or the video reaches them late or with gaps",
+}
 
 
 class StatusPoller:
@@ -90,6 +97,7 @@ class StatusPoller:
         self._previous_statuses = statuses
         servers = describe_servers(observations)
         is_healthy = not any(item["error"] or item["blocked_by"] for item in servers)
+        is_healthy &= not any(district["error"] for district in districts)
         summary, budgets_error = None, None if has_accountant else "no accountant can read the store"
         try:
             async with asyncio.timeout(summary_timeout_s):
@@ -224,6 +232,21 @@ def _describe_district(name: str, status: EdgeStatus | None, previous: EdgeStatu
         **{field_name: status and getattr(status, field_name) for field_name in _DISTRICT_FIELDS},
         "guest_session_count": status and status.other_district_session_count,
         **((status and previous and compute_rates(status, previous)) or rates),
+        **_describe_timeliness(status.timeliness if status else None),
+    }
+
+
+def _describe_timeliness(timeliness: Timeliness | None) -> dict[str, Any]:
+    if timeliness is None:
+        return dict.fromkeys(("on_time_fraction", "local_fractions", "round_trip_ms", "late_reason", "error"))
+    fraction = timeliness.compute_on_time_fraction()
+    reason = timeliness.late_reason
+    return {
+        "on_time_fraction": fraction,
+        "local_fractions": timeliness.compute_local_fractions(),
+        "round_trip_ms": timeliness.round_trip_ms or None,
+        "late_reason": reason,
+        "error": reason and f"{fraction:.1%} of the frames are on time, mainly because {_LATE_CAUSES[reason]}",
     }
 
 

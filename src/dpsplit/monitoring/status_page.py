@@ -42,6 +42,7 @@ from dpsplit.protocol import control_room_messages as messages
 from dpsplit.protocol.feed_messages import READ_FRAMES
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.method import Method
+from dpsplit.protocol.timeliness import MIN_CAMERA_ON_TIME_FRACTION
 from dpsplit.transport.runtime import Runtime
 
 _POLL_INTERVAL_S = 2
@@ -76,6 +77,7 @@ _CONSTANTS = {
     "MAX_ZONE_POINT_COUNT": camera_layout.MAX_ZONE_POINT_COUNT,
     "FRAME_WIDTH": FRAME_WIDTH,
     "FRAME_HEIGHT": FRAME_HEIGHT,
+    "MIN_CAMERA_ON_TIME_FRACTION": MIN_CAMERA_ON_TIME_FRACTION,
 }
 
 _logger = logging.getLogger(__name__)

@@ -6,10 +6,11 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from dpsplit.protocol.camera_layout import CameraLayout
-from dpsplit.protocol.feed_messages import SmallCount
+from dpsplit.protocol.feed_messages import NetworkName, SmallCount
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Count, Empty, Name
 from dpsplit.protocol.method import Method, RequestT, ResponseT
+from dpsplit.protocol.timeliness import LocalReason
 
 MAX_INTERVAL_COUNT = 50_000
 MAX_PAGE_SIZE = 10_000
@@ -27,6 +28,9 @@ AlertKind = Literal[
     "low_frame_rate",
     "weak_tracks",
     "slow_board",
+    "slow_link",
+    "slow_edge",
+    "late_frames",
     "silent",
     "exhausted",
     "closed",
@@ -92,6 +96,11 @@ class CameraStatus(Struct, kw_only=True):
     releases_per_s: float
     edge: str | None
     is_edge_unreachable: bool = False  # so `state` and `releases_per_s` are those of its last report
+    # The next three cover the last 20 to 25 s of the camera's session.
+    on_time_fraction: float | None = None
+    local_fractions: dict[LocalReason, float] | None = None
+    round_trip_ms: int | None = None
+    network: NetworkName | None = None
     model_version: int | None
     software_version: str | None
     profile: str | None

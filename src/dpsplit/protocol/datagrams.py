@@ -96,6 +96,7 @@ class RequestHeader(NamedTuple):
     address_token: UInt16 = 0  # that of the session's latest reply
     round_trip_ms: UInt16 = 0  # smoothed, without the time on the edge; 0 before the first measurement
     late_percent: UInt8 = 0  # of the session's recent releases, those that were not served before their deadline
+    outcome_count: UInt16 = 0  # of the session's slots with the `Outcome` that `sequence` selects (timeliness.py)
 
 
 class ReplyHeader(NamedTuple):

@@ -8,6 +8,7 @@ from dpsplit.protocol.health_messages import Problem
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Count, Empty, Name
 from dpsplit.protocol.method import Method
+from dpsplit.protocol.timeliness import Timeliness
 
 COMPILATION_NOTICE = "the first start after an installation compiles the edge's code, which takes about 60 s"
 MAX_LISTED_IDLE_COUNT = 20
@@ -34,6 +35,9 @@ class EdgeStatus(Struct, frozen=True):
     dropped_reply_count: int = 0  # which the kernel refused: a full socket buffer, or no route
     problems: list[Problem] = []
     opened_session_counts: dict[str, int] = {}  # by the `SessionReason` that the device has stated
+    outcome_counts: dict[str, int] = {}  # of frames, by the lower-case name of their `Outcome`
+    timeliness: Timeliness | None = None  # None without recent frames
+    small_network_count: int = 0  # of the devices that offload
 
 
 class EdgeListing(Struct, frozen=True, array_like=True):

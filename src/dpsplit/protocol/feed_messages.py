@@ -8,6 +8,7 @@ from msgspec import Meta, Raw, Struct
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Count, Name
 from dpsplit.protocol.method import Method
+from dpsplit.protocol.timeliness import Timeliness
 
 REPORT_INTERVAL_S = 0.25
 MAX_REPORT_BYTES = 8 * 2**20
@@ -23,6 +24,7 @@ SmallCount = Annotated[int, Meta(ge=0, lt=2**31)]
 UnixTime = Annotated[float, Meta(gt=-(2**40), lt=2**40)]
 Duration = Annotated[float, Meta(ge=0, lt=2**40)]
 ViewState = Literal["clear", "moved", "covered", "crowded", "low_level", "low_frame_rate", "weak_tracks", "slow_board"]
+NetworkName = Literal["large", "small"]
 
 
 def compute_layout_checksum(content: bytes) -> int:
@@ -88,6 +90,8 @@ class StreamLiveness(Struct, array_like=True, gc=False):
     is_closed: bool
     aspect_ratio: float
     fps: Annotated[float, Meta(gt=0)]
+    timeliness: Timeliness | None = None  # None without recent frames
+    network: NetworkName | None = None  # None in a session's first seconds
 
 
 class LivenessReport(Struct):

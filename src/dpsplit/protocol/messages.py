@@ -70,6 +70,7 @@ class CameraDescription(Struct, frozen=True):
     is_recorded: bool = False  # a file that runs faster or slower than real time, so its crossings have no time
     # Distinguishes runs with equal incarnations, which a device has if it is enrolled again after its account was lost.
     run_tag: Count = 0
+    is_network_large: bool = False  # `--network large`, so a slow board skips frames and keeps that network
 
 
 class SessionReason(enum.StrEnum):

@@ -82,7 +82,8 @@ def add_releases(
         session = arrays.sessions[session_id]
         reply = output.replies[row, : output.reply_sizes[row]]
         recent_replies.store_reply(arrays.replies, session_id, sequence, reply)
-        payload = releases.payloads[row, : find_level(levels, releases.costs[row]).slot_count * index_size_bytes]
+        level = find_level(levels, releases.costs[row])
+        payload = releases.payloads[row, : level.slot_count * index_size_bytes]
         if sequence > session.first_sequence and frame_gaps.follows_lost_releases(session, sequence):
             arrays.streams.totals[session_id].last_gap_time_s = time_s
         frame_gaps.add_release(session, sequence, payload, index_size_bytes, missed_index)
@@ -94,6 +95,7 @@ def add_releases(
             total.last_release_sequence = sequence
             total.last_timestamp_ms = releases.timestamps_ms[row]
             total.model_version = releases.versions[row]
+            total.missed_slot_count += frame_gaps.estimate_missed_count(session, level)
             if session.is_watched:
                 watched_rows.add_release(arrays.watched, releases, row, payload, reply)
     return output.counts[0], arrays.watched.row_counts[0].release_count

@@ -42,6 +42,13 @@ def add_release(session: Record, sequence: int, payload: Array, index_size_bytes
 
 
 @compile_inline
+def estimate_missed_count(session: Record, level: Record) -> float:
+    """Return an unbiased estimate of whether the newest release's tick was missed, given its decoys and dropout."""
+    detection_probability = (1 - level.dropout_probability) * (1 - level.decoy_probability)
+    return float(((session.miss_bits & 1) - level.decoy_probability) / detection_probability)
+
+
+@compile_inline
 def _count_misses(miss_bits: int, age: int, radius: int) -> int:
     """Return the number of missed ticks in the window around the `age`-th release before the newest."""
     miss_count = 0

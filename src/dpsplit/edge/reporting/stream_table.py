@@ -15,10 +15,12 @@ from dpsplit.detector.frames import Letterbox
 from dpsplit.detector.spec import ModelSpec
 from dpsplit.edge.reporting import stream_totals
 from dpsplit.edge.reporting.exchange import TRACK_DTYPE, Crossing, ObjectEvent, Occupancy, StreamSummary
+from dpsplit.edge.reporting.session_outcomes import SessionOutcomes
 from dpsplit.edge.reporting.stream_totals import SUMMARY_INTERVAL_S, TAKEOVER_DURATION_S, StreamArrays
 from dpsplit.protocol.camera_layout import MAX_ZONE_COUNT
-from dpsplit.protocol.feed_messages import StreamLiveness, ViewState
+from dpsplit.protocol.feed_messages import NetworkName, StreamLiveness, ViewState
 from dpsplit.protocol.messages import CameraDescription
+from dpsplit.protocol.timeliness import Timeliness
 from dpsplit.tracking.records import MAX_TRACK_COUNT
 from dpsplit.tracking.scene_states import SCENE_STATES
 
@@ -28,7 +30,7 @@ _MIN_SILENCE_TIMEOUT_S = 2.0
 _SILENCE_TIMEOUT_FRAME_COUNT = 2.5
 _ROW_COUNT = 2**14  # of each kind; when one kind is full, all rows are converted early
 _IDENTIFIER_NAMES = ("device_id", "incarnation", "epoch", "stream_id", "layout_id")  # the first fields of a StreamItem
-_LIVENESS_NAMES = (  # the parameters of `_build_liveness`
+_LIVENESS_NAMES = (  # the first parameters of `_build_liveness`
     "session_id",
     "time_s",
     "last_release_time_s",
@@ -89,6 +91,7 @@ class StreamTable:
         self.liveness: list[StreamLiveness] = []
         self.time_s = 0.0
         self.totals = np.zeros(session_count, stream_totals.TOTALS_DTYPE)
+        self.outcomes = SessionOutcomes(session_count)
         self._idle_reasons: dict[int, str] = {}
         self._summarized_ids = np.zeros(session_count, np.intp)
         self._set_arrays(
@@ -113,6 +116,7 @@ class StreamTable:
 
     def add_stream(self, session_id: int, stream: Stream) -> None:
         self.streams[session_id] = stream
+        self.outcomes.start_stream(session_id, stream.camera)
         self.totals[session_id] = 0
         total = self.totals[session_id]
         total["start_time_s"] = self.time_s
@@ -197,7 +201,13 @@ class StreamTable:
         )
         self.summaries += _select_live_items(summaries, streams)
         indexes = rows["has_liveness"].nonzero()[0]
-        self.liveness += map(self._build_liveness, *(rows[name][indexes].tolist() for name in _LIVENESS_NAMES))
+        session_ids = rows["session_id"][indexes]
+        self.liveness += map(
+            self._build_liveness,
+            *(rows[name][indexes].tolist() for name in _LIVENESS_NAMES),
+            self.outcomes.list_timeliness(session_ids),
+            self.outcomes.list_networks(session_ids),
+        )
 
     def _build_liveness(
         self,
@@ -209,6 +219,8 @@ class StreamTable:
         is_closed: bool,
         frame_count: int,
         duration_s: float,
+        timeliness: Timeliness | None,
+        network: NetworkName | None,
     ) -> StreamLiveness:
         stream = self.streams[session_id]
         stream.has_liveness = True
@@ -224,4 +236,6 @@ class StreamTable:
             is_closed=is_closed,
             aspect_ratio=stream.camera.frame_width * stream.camera.pixel_aspect_ratio / stream.camera.frame_height,
             fps=stream.camera.fps,
+            timeliness=timeliness,
+            network=network,
         )

@@ -38,6 +38,7 @@ TOTALS_DTYPE = build_dtype(
     silence_timeout_s=np.float64,
     takeover_frame_count=np.float64,  # the observed frames that remain until a takeover has ended
     last_gap_time_s=np.float64,  # of the latest frame in a gap of the video
+    missed_slot_count=np.float64,  # an estimate, since `SessionOutcomes` last took it
     # Of the previous liveness, and since then.
     reported_state=np.int64,
     reported_version=np.int64,

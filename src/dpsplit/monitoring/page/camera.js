@@ -9,6 +9,10 @@ import { showLiveView } from "./live.js";
 
 function listFacts(camera) {
   return Object.entries({
+    "On time": format.formatOnTime(camera),
+    "Local because of": format.formatLocalReasons(camera),
+    "Round trip": format.formatRoundTrip(camera),
+    Network: camera.network,
     "Last release": format.formatTime(camera.last_release_at_s),
     "Releases per second": format.formatRate(camera),
     Edge: camera.edge,

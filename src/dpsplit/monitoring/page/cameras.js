@@ -10,9 +10,12 @@ export const CAMERA_COLUMNS = [
   { label: "Camera", getText: (camera) => camera.device_id, getLink: format.getCameraLink },
   { label: "State", getText: format.formatState, getTone: format.getStateTone },
   { label: "Alerts", getText: format.formatAlerts, getTone: () => "bad" },
+  { label: "On time", className: "number", getText: format.formatOnTime },
   { label: "Last release", getText: format.formatLastRelease },
 ];
 const DETAIL_COLUMNS = [
+  { label: "Round trip", className: "secondary number", getText: format.formatRoundTrip },
+  { label: "Network", className: "secondary", getText: (camera) => camera.network },
   { label: "Releases/s", className: "secondary number", getText: format.formatRate },
   { label: "Edge", className: "secondary", getText: (camera) => camera.edge },
   { label: "Profile", className: "secondary", getText: (camera) => camera.profile },

@@ -3,7 +3,18 @@
 import { callMethod, sendRequest, startPolling } from "./api.js";
 import { CAMERA_COLUMNS } from "./cameras.js";
 import { createElement, setText, showTemplate, updateChildren, updateNotices, updateTable } from "./dom.js";
-import { capitalizeText, formatCount, formatPercent, formatTime, formatWords, INCIDENT_COLUMNS, SERVER_COLUMN } from "./format.js";
+import {
+  capitalizeText,
+  formatCount,
+  formatLocalReasons,
+  formatOnTime,
+  formatPercent,
+  formatRoundTrip,
+  formatTime,
+  formatWords,
+  INCIDENT_COLUMNS,
+  SERVER_COLUMN,
+} from "./format.js";
 
 const SHOWN_ROW_COUNT = 8;
 const SHOWN_ROUND_COUNT = 4;
@@ -12,10 +23,14 @@ const buildCountColumn = ([key, label]) => ({ label, className: "number", getTex
 const DISTRICT_COLUMNS = [
   { label: "Edge", getText: (district) => district.edge },
   { label: "State", getText: (district) => district.state, getTone: (district) => (district.state === "Working" ? "good" : "bad") },
+  { label: "On time", className: "number", getText: formatOnTime },
+  { label: "Local because of", getText: formatLocalReasons },
+  { label: "Round trip", className: "number", getText: formatRoundTrip },
   ...Object.entries({
     session_count: "Offloading",
     idle_session_count: "Idle",
-    guest_session_count: "From other districts",
+    small_network_count: "Small network",
+    guest_session_count: "Other districts",
     answered_per_s: "Answered/s",
     refused_per_s: "Refused/s",
     hold_p50_ms: "p50 ms",
@@ -56,6 +71,7 @@ function listProblems(status) {
   ];
   return [
     ...status.servers.filter((server) => server.error).map((server) => [describeServer(server), "bad"]),
+    ...status.districts.filter((district) => district.error).map(({ edge, error }) => [`At ${edge}, ${error}.`, "bad"]),
     ...warnings.filter(Boolean).map((text) => [text, "warning"]),
   ];
 }
@@ -65,7 +81,15 @@ function listTiles(status, alerted) {
   const failedCount = status?.servers.filter((server) => server.error).length;
   const enrolledCount = alerted ? Object.values(alerted.state_counts).reduce((sum, count) => sum + count) - alerted.state_counts.revoked : null;
   const alertCounts = Object.entries(alerted?.alert_counts ?? {}).filter(([, count]) => count);
+  const measured = status?.districts.filter((district) => district.on_time_fraction != null) ?? [];
+  const [worst] = measured.sort((first, second) => first.on_time_fraction - second.on_time_fraction);
   return [
+    {
+      label: "On time, worst district",
+      value: worst && formatOnTime(worst),
+      note: worst && [worst.edge, formatLocalReasons(worst)].filter(Boolean).join(": "),
+      tone: worst?.error ? "bad" : "",
+    },
     { label: "Cameras offloading", value: sumDistricts("session_count"), note: alerted && `of ${formatCount(enrolledCount)} enrolled`, href: "#/cameras" },
     {
       label: "Cameras with alerts",
@@ -98,7 +122,8 @@ function showStatus(parts, status) {
   updateNotices(parts.problems, listProblems(status));
   const districts = status.districts.map((district) => {
     const server = servers.find(({ role, name }) => role === "edge" && name === district.edge);
-    return { ...district, state: district.session_count == null ? "Down" : server.error || server.blocked_by.length ? "Impaired" : "Working" };
+    const state = server.error || server.blocked_by.length ? "Impaired" : district.error ? "Late" : "Working";
+    return { ...district, state: district.session_count == null ? "Down" : state };
   });
   updateTable(parts.districts, DISTRICT_COLUMNS, districts, (district) => district.edge, "");
   const budgetRows = budgets ? [{ label: "Releases", ...budgets.features }, { label: "Training", ...budgets.training }] : [];

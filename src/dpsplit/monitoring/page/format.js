@@ -1,5 +1,7 @@
 // The words, colours and number formats that the views share.
 
+import { MIN_CAMERA_ON_TIME_FRACTION } from "./constants.js";
+
 const CLASS_COLORS = new Map([["pedestrian", "#2f9be8"], ["cyclist", "#f08a1d"], ["vehicle", "#2fb383"]]);
 
 export const STATES = {
@@ -44,11 +46,24 @@ export function formatDuration(durationS) {
   return `${Math.max(1, Math.round(durationS / unitS))} ${unit}`;
 }
 
-export const getStateTone = (camera) => (camera.is_edge_unreachable ? "warning" : STATES[camera.state].tone);
+// A camera that releases its frames is not shown as working while many of its results are local.
+const isLate = (camera) => camera.state === "offloading" && (camera.on_time_fraction ?? 1) < MIN_CAMERA_ON_TIME_FRACTION;
+export const getStateTone = (camera) => (camera.is_edge_unreachable ? "warning" : isLate(camera) ? "bad" : STATES[camera.state].tone);
+export const formatOnTime = ({ on_time_fraction: fraction }) => (fraction == null ? null : `${(Math.floor(1000 * fraction + 1e-6) / 10).toFixed(1)}%`);
+export const formatRoundTrip = ({ round_trip_ms: roundTripMs }) => (roundTripMs == null ? null : `${formatCount(roundTripMs)} ms`);
+
+/** List the reasons that have a share of the frames, the largest first. */
+export function formatLocalReasons({ local_fractions: fractions }) {
+  const entries = Object.entries(fractions ?? {}).filter(([, fraction]) => fraction);
+  return entries.sort((first, second) => second[1] - first[1]).map(([reason, fraction]) => `${reason} ${formatPercent(fraction)}`).join(", ") || null;
+}
+
 export const formatRate = (camera) => (camera.is_edge_unreachable ? null : camera.releases_per_s.toFixed(1));
 
-export function formatState({ state, idle_reason: reason, edge, is_edge_unreachable: isEdgeUnreachable }) {
+export function formatState(camera) {
+  const { state, idle_reason: reason, edge, is_edge_unreachable: isEdgeUnreachable } = camera;
   if (isEdgeUnreachable) return `Unknown: ${edge} does not answer`;
+  if (isLate(camera)) return "Late";
   return STATES[state].label + (reason && reason !== "unknown" ? `: ${formatWords(reason)}` : "");
 }
 
