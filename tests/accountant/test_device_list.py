@@ -3,11 +3,14 @@ import time
 import pytest
 from msgspec.structs import replace
 
+from dpsplit.accountant import fleet_reader, records
 from dpsplit.administration.operator_client import Enrollment
 from dpsplit.clients.device_list import fetch_device_records, fetch_fleet_summary
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
-from dpsplit.protocol.account_messages import CameraSettings
+from dpsplit.protocol.account_messages import CameraSettings, DevicePage, ListDevicesRequest
+from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.partitions import Partition
 from tests.support.accountant import SMALL_PLAN, DeviceRun
 
 BALANCED = CameraSettings("balanced", 10, 1500, 15, "0.2.0")
@@ -43,3 +46,33 @@ async def test_list_spans_pages_and_summary_names_the_first_certificates_to_expi
         await fetch_device_records(monitor, ["ferry"])
     with pytest.raises(PermissionDeniedError):
         await fetch_device_records(device_run.runtime)
+
+
+async def test_large_fleet_is_listed_from_one_scan_without_the_store(deployment, device_run, operator, monkeypatch):
+    monkeypatch.setattr(fleet_reader, "_LARGE_FLEET_ACCOUNT_COUNT", 2)
+    monkeypatch.setattr(fleet_reader, "_SCAN_LIFETIME_S_PER_ACCOUNT", 3600)
+    monkeypatch.setattr(fleet_reader, "_PAGE_DEVICE_COUNT", 7)
+    names = [f"camera-{index:02d}" for index in range(40)]
+    await operator.enroll_devices({name: Enrollment(name.encode().zfill(32), SMALL_PLAN) for name in names})
+    reader = fleet_reader.FleetReader(operator.runtime, operator.store)
+    await reader._start_scan()
+    monkeypatch.setattr(operator.store, "read_page", None)
+    for partition in Partition(0, 2), Partition(1, 2):
+        page, listed_names = DevicePage([], is_last=False), []
+        while not page.is_last:
+            response = await reader.list_devices(None, ListDevicesRequest(page.last_device_id, partition=partition))
+            page = decode_message(encode_message(response), DevicePage)
+            listed_names += [record.device_id for record in page.records]
+        assert listed_names == list(filter(partition.has_device, ["bus", *names, "tram"]))
+    assert (await reader.get_fleet_summary(None, None)).summary.device_count == 42
+
+
+async def test_budget_sample_grows_until_enough_devices_can_pay(deployment, device_run, operator, monkeypatch):
+    monkeypatch.setattr(records, "READ_CHUNK_SIZE", 4)
+    names = [f"camera-{index:02d}" for index in range(40)]
+    await operator.enroll_devices({name: Enrollment(name.encode().zfill(32), SMALL_PLAN) for name in names})
+    await operator.revoke_devices(names[10:])
+    budgets = await records.sample_training_budgets(operator.store, names, min_budget=1, payer_count=3)
+    assert 3 <= sum(map(bool, budgets.values())) <= 6
+    budgets = await records.sample_training_budgets(operator.store, [*names, "ferry"], min_budget=1, payer_count=11)
+    assert list(budgets.values()) == [SMALL_PLAN.training_budget] * 10 + [0] * 31

@@ -1,7 +1,9 @@
 """The sizes of a run's grants: large enough for an outage, and bounded for a restart."""
 
 import pytest
+from msgspec.structs import replace
 
+from dpsplit.accountant import ledger
 from dpsplit.device.budget import FIRST_GRANT_S, STEADY_AGE_S, Budget
 from dpsplit.device.transitions import GrantReceived
 from dpsplit.privacy.guarantees import compute_limits
@@ -63,3 +65,28 @@ def test_renewal_waits_while_unsent_releases_would_leave_its_grant_below_the_res
         budget.granted_total = budget.build_request(None).cumulative_total
         assert not (budget.can_renew and budget.needs_reservation)
         assert budget.can_renew or (unsent_count > 0 and fps < 15)
+
+
+def test_first_renewals_of_a_fleet_are_spread_over_ten_seconds():
+    def find_first_renewal_s(renewal_advance):
+        budget = Budget(compute_limits(PROFILE, fps=15), fps=15, is_recorded=False)
+        budget.renewal_advance, budget.granted_total = renewal_advance, budget.build_request(None).cumulative_total
+        while not budget.needs_reservation:
+            budget.spend_cost(PROFILE.cap)
+            budget.frame_count += 1
+        return budget.frame_count / 15
+
+    assert [find_first_renewal_s(0.25), find_first_renewal_s(0)] == pytest.approx([10, 20], abs=0.1)
+
+
+@pytest.mark.parametrize(("total_budget_s", "expected_grant_s"), [(10_000, 110), (200, 50), (100, 30), (20, 20)])
+def test_first_grant_grows_with_the_wait_within_a_quarter_of_the_budget(total_budget_s, expected_grant_s):
+    budget, cost_per_s = Budget(compute_limits(PROFILE, fps=15), fps=15, is_recorded=False), 15 * PROFILE.cap
+    for _ in range(2):  # each attempt to open a run starts the count of frames anew
+        budget.frame_count += 20 * 15
+        budget.forfeit_grant()
+    plan = ledger.BudgetPlan(feature_budget=total_budget_s * cost_per_s, training_budget=0, planned_frame_count=1)
+    account = replace(ledger.create_account("bus", b"key", plan), nonce=b"nonce")
+    account = ledger.reserve_budget(account, budget.build_request(None))
+    assert account.feature_spend == expected_grant_s * cost_per_s
+    assert ledger.reserve_budget(account, budget.build_request(None)) == account

@@ -43,4 +43,4 @@ async def test_waiting_board_does_not_trust_the_lease_of_a_backup(link, last_inc
     link._call_accountants = mock.AsyncMock(side_effect=[*responses, EOFError])
     with pytest.raises(EOFError):
         await link.open_incarnation(None)
-    assert link._call_accountants.call_args.args[1].expected_incarnation == expected_incarnation
+    assert link._call_accountants.call_args.args[1]().expected_incarnation == expected_incarnation

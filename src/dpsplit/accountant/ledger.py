@@ -20,6 +20,7 @@ from dpsplit.common.errors import (
 from dpsplit.privacy.profiles import PROFILE_EPSILONS
 from dpsplit.protocol.account_messages import CameraSettings, FrozenLedger
 from dpsplit.protocol.budget_messages import (
+    MAX_BUDGET_FRACTION,
     MAX_SOURCE_COUNT,
     Grant,
     OpenIncarnationRequest,
@@ -260,7 +261,9 @@ def reserve_budget(account: Account, request: ReserveBudgetRequest, *, is_offloa
         )
     account = raise_spend(account, feature_spend=request.known_spend)
     available_budget = 0 if is_offloading_stopped else account.unreserved_budget
-    charge = max(0, min(request.cumulative_total - account.incarnation_total, available_budget))
+    optional_total = int(MAX_BUDGET_FRACTION * (account.unreserved_budget + account.incarnation_total))
+    total = min(request.cumulative_total, max(request.cumulative_total - request.optional_cost, optional_total))
+    charge = max(0, min(total - account.incarnation_total, available_budget))
     frame_limits = account.frame_limits
     frame_limit = request.frame_limit if request.can_release(account.incarnation_total + charge) else 0
     if request.source_id is not None and frame_limit > frame_limits.get(request.source_id, 0):

@@ -4,7 +4,8 @@ Accountants can write accounts only. The log lies under a prefix that only an op
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Mapping
+import random
+from collections.abc import AsyncIterator, Collection, Mapping, Sequence
 from typing import NamedTuple, TypeVar, cast
 
 import msgspec
@@ -20,6 +21,8 @@ ACCOUNT_PREFIX = "accounts/"
 ACTION_PREFIX = "actions/"
 MODEL_ACTION_PREFIX = "models/actions/"  # written by the coordinator, which commits an operator's model
 LOG_PREFIXES = (ACTION_PREFIX, MODEL_ACTION_PREFIX)
+# Of accounts that are read by key at one time. The store's client fails a read that waits too long in its queue.
+READ_CHUNK_SIZE = 1024
 
 
 class RecordHeader(msgspec.Struct):
@@ -53,6 +56,10 @@ def decode_record(key: str, value: bytes, record_type: type[RecordT]) -> RecordT
     return store_records.decode_record(key, value, record_type)
 
 
+def decode_account(device_id: str, entry: Entry) -> Account:
+    return decode_record(get_account_key(device_id), entry.value, Account)
+
+
 def decode_entries(entries: Mapping[str, Entry]) -> list[Account]:
     return [decode_record(key, entry.value, Account) for key, entry in entries.items()]
 
@@ -66,14 +73,30 @@ async def read_accounts(store: Store) -> dict[str, Account]:
     return {account.device_id: account async for accounts in iterate_accounts(store) for account in accounts}
 
 
-async def read_training_budgets(store: Store) -> dict[str, int]:
-    """Return the remaining training budget of every device that is not revoked."""
-    return {
-        account.device_id: account.remaining_training_budget
-        async for accounts in iterate_accounts(store)
-        for account in accounts
-        if not account.is_revoked
-    }
+async def read_account_entries(store: Store, device_ids: Sequence[str]) -> dict[str, Entry | None]:
+    """Return the entries of up to `READ_CHUNK_SIZE` devices, by `device_id`."""
+    entries = await asyncio.gather(*(store.get_entry(get_account_key(device_id)) for device_id in device_ids))
+    return dict(zip(device_ids, entries, strict=True))
+
+
+async def sample_training_budgets(
+    store: Store, device_ids: Collection[str], *, min_budget: int, payer_count: int
+) -> dict[str, int]:
+    """Return the remaining training budgets of random `device_ids`, in the order of those. A revoked device has 0.
+
+    The sample grows until at least `payer_count` devices have `min_budget`, or until it holds them all.
+    """
+    shuffled_ids = random.sample(list(device_ids), len(device_ids))
+    budgets: dict[str, int] = {}
+    for start in range(0, len(shuffled_ids), READ_CHUNK_SIZE):
+        entries = await read_account_entries(store, shuffled_ids[start : start + READ_CHUNK_SIZE])
+        for device_id, entry in entries.items():
+            account = decode_account(device_id, entry) if entry else None
+            budgets[device_id] = account.remaining_training_budget if account and not account.is_revoked else 0
+            payer_count -= budgets[device_id] >= min_budget
+        if payer_count <= 0:
+            break
+    return {device_id: budgets[device_id] for device_id in device_ids if device_id in budgets}
 
 
 class StoredVersions(NamedTuple):

@@ -26,6 +26,7 @@ from dpsplit.common.errors import (
     UnavailableError,
 )
 from dpsplit.common.events import Event, Ready
+from dpsplit.common.tasks import run_concurrently
 from dpsplit.privacy.accounting import compute_update_cost
 from dpsplit.protocol import budget_messages, messages
 from dpsplit.protocol.account_messages import GET_FLEET_SUMMARY, LIST_DEVICES
@@ -76,7 +77,7 @@ async def run_accountant(runtime: Runtime) -> None:
         }
         async with serve_methods(runtime, handlers, check_health=accountant.read_revision):
             runtime.emit_event(Ready())
-            await accountant.follow_store()
+            await run_concurrently(accountant.follow_store(), fleet_reader.refresh_scans())
 
 
 def _make_retryable(

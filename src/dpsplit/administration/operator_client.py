@@ -6,6 +6,7 @@ is idempotent: an interrupted command is completed by repeating it.
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import logging
 import operator
@@ -57,7 +58,6 @@ from dpsplit.transport.statement_relay import push_statement
 
 _CONFLICT_TIMEOUT_S = 60
 _CONCURRENT_BATCH_COUNT = 32
-_MIN_SCAN_DEVICE_COUNT = 500
 _MAX_SHOWN_ERROR_COUNT = 5
 _BATCH_DEVICE_COUNT = MAX_TRANSACTION_KEY_COUNT - 2  # the log entry and `COMPLETE_KEY` take one key each
 _LOGGED_FIELDS = ("key_digest", "is_revoked", "training_budget", "planned_frame_count")
@@ -306,13 +306,12 @@ class OperatorClient:
             await self.change_statement(action, revoked_device_keys=key_digests)
 
     async def _read_entries(self, device_ids: Collection[str]) -> dict[str, Entry | None]:
-        keys = [records.get_account_key(device_id) for device_id in device_ids]
-        if len(keys) >= _MIN_SCAN_DEVICE_COUNT:
-            snapshot = await retry_unavailable(lambda: self.store.scan_prefix(records.ACCOUNT_PREFIX))
-            entries = [snapshot.get(key) for key in keys]
-        else:
-            entries = await retry_unavailable(lambda: asyncio.gather(*map(self.store.get_entry, keys)))
-        return dict(zip(device_ids, entries, strict=True))
+        names = list(device_ids)
+        entries: dict[str, Entry | None] = {}
+        for start in range(0, len(names), records.READ_CHUNK_SIZE):
+            chunk = names[start : start + records.READ_CHUNK_SIZE]
+            entries |= await retry_unavailable(functools.partial(records.read_account_entries, self.store, chunk))
+        return entries
 
     async def _update_accounts(
         self, device_ids: Collection[str], transition: _Transition, action: OperatorAction
@@ -412,7 +411,7 @@ def _apply_transition(entries: Mapping[str, Entry | None], transition: _Transiti
 
 
 def _decode_entry(device_id: str, entry: Entry | None) -> Account | None:
-    return records.decode_record(records.get_account_key(device_id), entry.value, Account) if entry else None
+    return records.decode_account(device_id, entry) if entry else None
 
 
 def _require_account(device_id: str, account: Account | None) -> Account:

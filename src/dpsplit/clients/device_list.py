@@ -20,7 +20,10 @@ async def fetch_device_records(
     runtime: Runtime, device_ids: Sequence[str] | None = None, partition: Partition = ALL_CAMERAS
 ) -> list[DeviceRecord]:
     """Return the records of `device_ids`, which must be enrolled, or those of all of `partition` in name order."""
-    accountants = ReplicaClient(runtime.client, runtime.fleet.get_endpoints(Role.ACCOUNTANT))
+    endpoints = (
+        runtime.fleet.primary_accountants if device_ids is None else runtime.fleet.get_endpoints(Role.ACCOUNTANT)
+    )
+    accountants = ReplicaClient(runtime.client, endpoints)
     records: list[DeviceRecord] = []
 
     async def fetch_page(request: ListDevicesRequest) -> DevicePage:
@@ -41,7 +44,7 @@ async def fetch_device_records(
 
 async def fetch_fleet_summary(runtime: Runtime) -> FleetSummary:
     """Return the summary, after waiting for an accountant's scan of all accounts if it has no recent one."""
-    accountants = ReplicaClient(runtime.client, runtime.fleet.get_endpoints(Role.ACCOUNTANT))
+    accountants = ReplicaClient(runtime.client, runtime.fleet.primary_accountants)
     deadline_s = time.monotonic() + _SUMMARY_TIMEOUT_S
     while time.monotonic() < deadline_s:
         response = await accountants.call_method(

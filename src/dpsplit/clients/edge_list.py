@@ -1,4 +1,4 @@
-"""The list of running edges. Edges announce themselves to every accountant, which keeps the list in memory."""
+"""The list of running edges. Edges announce themselves to the primary accountants, which keep the list in memory."""
 
 import time
 from collections.abc import Iterable

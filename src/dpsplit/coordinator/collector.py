@@ -4,16 +4,23 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Collection
 
 import numpy as np
 
+from dpsplit.accountant.records import sample_training_budgets
 from dpsplit.aggregation import events
 from dpsplit.aggregation.field import PRIME, decode_elements, encode_elements
 from dpsplit.aggregation.round_state import FixedSum
 from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.coordinator.districts import Districts, OpenRound
-from dpsplit.coordinator.planning import compute_grace_period, compute_poll_interval, count_replacements, rank_devices
+from dpsplit.coordinator.planning import (
+    compute_grace_period,
+    compute_poll_interval,
+    count_candidates,
+    count_replacements,
+    rank_devices,
+)
 from dpsplit.coordinator.replacement_log import ReplacementLog
 from dpsplit.privacy.accounting import compute_update_cost
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
@@ -26,6 +33,7 @@ from dpsplit.protocol.round_messages import (
     StoredUpload,
     SumUploadsRequest,
 )
+from dpsplit.store.interface import Store
 from dpsplit.transport.runtime import Runtime
 
 _MIN_REPLACEMENT_TIME_FRACTION = 0.3
@@ -43,7 +51,7 @@ class Collector:
         runtime: Runtime,
         districts: Districts,
         open_round: OpenRound,
-        read_budgets: Callable[[], Awaitable[dict[str, int]]],
+        store: Store,
         absent_ids: Collection[str],
         replacements: ReplacementLog,
     ) -> None:
@@ -51,7 +59,7 @@ class Collector:
         self.open_round = open_round
         self._runtime = runtime
         self._districts = districts
-        self._read_budgets = read_budgets
+        self._store = store
         self._round, self._table = open_round.round, open_round.table
         self._interval_s = runtime.configuration.rounds.interval_s
         self._budgets: dict[str, int] = {}
@@ -135,25 +143,33 @@ class Collector:
         self._table.record_sum(device_ids)
         self._masked_sum = (self._masked_sum + district_sum) % PRIME
 
+    def _select_payers(self, cost: int, selected_ids: set[str] | None = None) -> set[str]:
+        """Return the online devices whose configuration allows an upload of `cost`."""
+        limits = self._districts.get_update_limits(selected_ids)
+        return {device_id for device_id, limit in limits.items() if limit >= cost}
+
     async def _invite_replacements(self) -> None:
         if self.open_round.remaining_s < _MIN_REPLACEMENT_TIME_FRACTION * self._interval_s:
             return
         if not self._districts.has_called_every_edge():  # After a takeover, the other edges' devices seem offline.
             return
         cost = compute_update_cost(noise_multiplier=self._round.parameters.noise_multiplier)
-        online_ids = {device_id for device_id, limit in self._districts.get_update_limits().items() if limit >= cost}
         invited_ids = set(self.open_round.invited_ids)
+        online_ids = self._select_payers(cost, invited_ids)
         replacement_count = count_replacements(
             planned_count=self._round.parameters.planned_count,
             invited_count=len(invited_ids),
-            expected_count=len(
-                (invited_ids & online_ids).difference(self._absent_ids).union(self._table.valid_headers)
-            ),
+            expected_count=len(online_ids.difference(self._absent_ids).union(self._table.valid_headers)),
             max_invited_count=self._runtime.configuration.rounds.max_invited_count,
         )
-        spare_ids = online_ids - invited_ids
-        if replacement_count and spare_ids:
-            self._budgets = self._budgets or await self._read_budgets()
+        if replacement_count:
+            spare_ids = self._select_payers(cost) - invited_ids
+            self._budgets |= await sample_training_budgets(
+                self._store,
+                spare_ids.difference(self._budgets),
+                min_budget=cost,
+                payer_count=count_candidates(replacement_count),
+            )
             budgets = {device_id: self._budgets.get(device_id, 0) for device_id in spare_ids}
             ranked_ids = sorted(rank_devices(budgets, cost), key=self._absent_ids.__contains__)
             if ranked_ids:

@@ -85,15 +85,12 @@ class Districts:
     def has_called_every_edge(self) -> bool:
         return self._expected_names <= self._online_ids.keys() | self._failed_names
 
-    def get_online_ids(self) -> set[str]:
-        return set().union(*self._online_ids.values())
-
-    def get_update_limits(self) -> dict[str, int]:
-        """Return the most that each online device would pay for an upload, up to `max_update_cost`."""
+    def get_update_limits(self, selected_ids: set[str] | None = None) -> dict[str, int]:
+        """Return the most that each online device, or each of `selected_ids`, would pay for an upload."""
         return {
             device_id: self._update_limits[edge_name].get(device_id, self.max_update_cost)
             for edge_name, device_ids in self._online_ids.items()
-            for device_id in device_ids
+            for device_id in (device_ids if selected_ids is None else selected_ids.intersection(device_ids))
         }
 
     def announce_state(self, latest_version: int, round_number: int, open_round: OpenRound | None) -> None:
@@ -108,7 +105,7 @@ class Districts:
     async def follow_edges(self) -> None:
         """Follow the configured edges, and those that announce themselves to the accountants."""
         listings = list[EdgeListing]()
-        accountants = ReplicaClient(self._runtime.client, self._runtime.fleet.get_endpoints(Role.ACCOUNTANT))
+        accountants = ReplicaClient(self._runtime.client, self._runtime.fleet.primary_accountants)
         async with asyncio.TaskGroup() as task_group:
             while True:
                 edges = {

@@ -5,14 +5,13 @@ So a restart, a failover and a commit with an unknown outcome are all the same c
 
 import asyncio
 import contextlib
-import functools
 import logging
 import time
 from typing import Any
 
 from msgspec.structs import replace
 
-from dpsplit.accountant.records import read_training_budgets
+from dpsplit.accountant.records import sample_training_budgets
 from dpsplit.aggregation import events, round_state
 from dpsplit.aggregation.field import decode_elements
 from dpsplit.aggregation.masking import VerifiedRound, build_manifest, build_mechanism, unmask_sum
@@ -32,9 +31,11 @@ from dpsplit.coordinator.districts import Districts, OpenRound
 from dpsplit.coordinator.model_builder import ModelBuilder
 from dpsplit.coordinator.model_cache import ModelCache
 from dpsplit.coordinator.planning import (
+    MIN_UPDATE_COST,
     compute_closing_time,
     compute_max_helper_outage,
     compute_poll_interval,
+    count_candidates,
     plan_round,
 )
 from dpsplit.coordinator.registry import Candidate, Registry
@@ -80,7 +81,6 @@ class Leader:
         self._registry = Registry(store, runtime.credentials)
         self._log = RoundLog(store)
         self._replacements = ReplacementLog(store)
-        self._read_budgets = functools.partial(read_training_budgets, store)
         self._helpers = runtime.fleet.get_endpoints(Role.AGGREGATION_HELPER)
         self._districts = Districts(runtime)
         self._space = StoreSpace(runtime)
@@ -178,18 +178,19 @@ class Leader:
 
     async def _open_round(self, previous: StoredRound | None, latest_version: int, min_round_number: int) -> str:
         """Open a round and return "", or return the reason why it could not commit or must not run."""
-        interval_s, online_ids = self._settings.interval_s, self._districts.get_online_ids()
+        interval_s = self._settings.interval_s
+        update_limits = self._districts.get_update_limits()
         if previous and previous.record.round_number != self._cleaned_round:
             await self._log.delete_blobs(previous.record)
             await self._replacements.delete_rounds(previous.record.round_number)
             self._cleaned_round = previous.record.round_number
         if self._space.problem:
             return self._space.problem
-        if len(online_ids) < MIN_CONTRIBUTOR_COUNT:
-            return f"{len(online_ids)} devices are online, and a round needs {MIN_CONTRIBUTOR_COUNT}"
-        if (capable_count := sum(map(bool, self._districts.get_update_limits().values()))) < MIN_CONTRIBUTOR_COUNT:
+        if len(update_limits) < MIN_CONTRIBUTOR_COUNT:
+            return f"{len(update_limits)} devices are online, and a round needs {MIN_CONTRIBUTOR_COUNT}"
+        if (capable_count := sum(map(bool, update_limits.values()))) < MIN_CONTRIBUTOR_COUNT:
             return (
-                f"{capable_count} of {len(online_ids)} online devices have video and a configuration that allows "
+                f"{capable_count} of {len(update_limits)} online devices have video and a configuration that allows "
                 f"rounds, and a round needs {MIN_CONTRIBUTOR_COUNT}"
             )
         parent = await self._prepare_model(latest_version)
@@ -209,19 +210,24 @@ class Leader:
         round_number = max(
             min_round_number, helper.answered_round + 1, previous.record.round_number + 1 if previous else 1
         )
-        budgets = await self._read_budgets()
         absences = await self._log.read_absences(previous.record) if previous else {}
         update_limits = self._districts.get_update_limits()
+        capable_ids = [device_id for device_id, limit in update_limits.items() if limit >= MIN_UPDATE_COST]
+        candidate_count = count_candidates(self._settings.max_invited_count)
+        budgets = await sample_training_budgets(
+            self._store, capable_ids, min_budget=MIN_UPDATE_COST, payer_count=candidate_count
+        )
         plan = plan_round(
-            {device_id: budgets.get(device_id, 0) for device_id in update_limits},
+            budgets,
             settings=self._settings,
             finished_round_count=finished_round_count,
             max_update_cost=self._districts.max_update_cost,
             update_limits=update_limits,
             absences=absences,
+            sampled_fraction=len(budgets) / max(1, len(capable_ids)),
         )
         if plan is None:
-            await asyncio.sleep(interval_s / 10)  # limits the scans of every account
+            await asyncio.sleep(interval_s / 10)  # limits the reads of every account
             return f"fewer than {MIN_CONTRIBUTOR_COUNT} of the online devices have training budget left"
         self._backoff_reason = self._backoff.describe_delay(
             present_count=len(plan.invited_ids - absences.keys()), statement_number=self._runtime.fleet.statement.number
@@ -250,7 +256,7 @@ class Leader:
             blob_digest=await self._log.write_blob(parameters.round_number, encode_message(plan.invited_ids)),
             invited_count=len(plan.invited_ids),
         )
-        if self._runtime.fleet.statement.is_training_paused:  # the scan of the accounts can take seconds
+        if self._runtime.fleet.statement.is_training_paused:  # reading the accounts can take seconds
             return "an operator has paused the rounds"
         self._planned_parameters = record.parameters
         record = round_state.open_round(previous.record if previous else None, record)
@@ -279,7 +285,7 @@ class Leader:
             remaining_s = min(record.closes_at_s - self._runtime.get_wall_time_s(), self._settings.interval_s)
             open_round = OpenRound(verified_round, time.monotonic() + remaining_s, invited_ids)
             self._collector = Collector(
-                self._runtime, self._districts, open_round, self._read_budgets, absences, self._replacements
+                self._runtime, self._districts, open_round, self._store, absences, self._replacements
             )
             self._opened_rounds.put_nowait(current)
         collector, self.idle_reason = self._collector, ""

@@ -18,6 +18,9 @@ _MIN_BUDGET_FRACTION = 0.5  # of the charge; a device with less budget does not 
 _FIRST_HORIZON_UPLOAD_COUNT = 128
 _MIN_DURATION_FRACTION = 0.4
 _SUFFICIENT_DURATION_S = 60
+# A round invites the devices with the most budget from a random sample, so that it reads few accounts of a large fleet.
+_CANDIDATES_PER_INVITATION = 8
+_MIN_CANDIDATE_COUNT = 4096
 
 
 @dataclass(frozen=True)
@@ -53,6 +56,11 @@ def compute_max_helper_outage(interval_s: float) -> float:
     return max(60.0, interval_s)
 
 
+def count_candidates(invited_count: int) -> int:
+    """Return the size of the sample of devices that can pay, from which to choose `invited_count`."""
+    return max(_MIN_CANDIDATE_COUNT, _CANDIDATES_PER_INVITATION * invited_count)
+
+
 def rank_devices(budgets: Mapping[str, int], min_budget: int) -> list[str]:
     """Return the devices with at least `min_budget`, in descending order of budget."""
     eligible_ids = [device_id for device_id, budget in budgets.items() if budget >= min_budget]
@@ -70,10 +78,13 @@ def estimate_remaining_uploads(settings: RoundSettings, finished_round_count: in
     return _FIRST_HORIZON_UPLOAD_COUNT + finished_round_count * invited_fraction
 
 
-def compute_target_cost(ranked_budgets: list[int], settings: RoundSettings, finished_round_count: int) -> int:
+def compute_target_cost(
+    ranked_budgets: list[int], settings: RoundSettings, finished_round_count: int, sampled_fraction: float = 1.0
+) -> int:
     """Return the charge that spreads the median invited budget evenly. `ranked_budgets` is in descending order."""
     invited_count = min(len(ranked_budgets), settings.max_invited_count)
-    upload_count = estimate_remaining_uploads(settings, finished_round_count, invited_count / len(ranked_budgets))
+    invited_fraction = sampled_fraction * invited_count / len(ranked_budgets)
+    upload_count = estimate_remaining_uploads(settings, finished_round_count, invited_fraction)
     return max(int(ranked_budgets[invited_count // 2] / upload_count), MIN_UPDATE_COST)
 
 
@@ -104,12 +115,13 @@ def plan_round(
     max_update_cost: int,
     update_limits: Mapping[str, int] | None = None,
     absences: Mapping[str, Absence] | None = None,
+    sampled_fraction: float = 1.0,
 ) -> RoundPlan | None:
     """Plan a round from the online devices' remaining training `budgets`. Return None if too few can pay any charge.
 
     For a fixed total charge, the noise in the mean update falls with the square root of the device count. So a round
     invites as many devices as the settings allow, and the median budget among them sets the charge. No device is
-    invited to a charge above its entry in `update_limits`.
+    invited to a charge above its entry in `update_limits`. `budgets` has `sampled_fraction` of the online devices.
     """
     update_limits, absences = update_limits or {}, absences or {}
     max_costs = {name: min(budget, update_limits.get(name, budget)) for name, budget in budgets.items()}
@@ -119,7 +131,7 @@ def plan_round(
     present_ids = [device_id for device_id in ranked_ids if device_id not in absences]
     payer_ids = present_ids if len(present_ids) >= MIN_CONTRIBUTOR_COUNT else ranked_ids
     max_cost = min(
-        compute_target_cost([budgets[name] for name in payer_ids], settings, finished_round_count),
+        compute_target_cost([budgets[name] for name in payer_ids], settings, finished_round_count, sampled_fraction),
         budgets[payer_ids[MIN_CONTRIBUTOR_COUNT - 1]],
         max_update_cost,
     )
@@ -129,7 +141,9 @@ def plan_round(
     min_count = safe_count - int(_OMITTED_FRACTION * (safe_count - MIN_CONTRIBUTOR_COUNT))
     affordable_cost = min(payer_costs[min_count - 1], max_update_cost)
     payer_ids = [name for name in payer_ids if update_limits.get(name, affordable_cost) >= affordable_cost]
-    target_cost = compute_target_cost([budgets[name] for name in payer_ids], settings, finished_round_count)
+    target_cost = compute_target_cost(
+        [budgets[name] for name in payer_ids], settings, finished_round_count, sampled_fraction
+    )
     cost = min(target_cost, affordable_cost)
     invited_ids = select_candidates(
         [device_id for device_id in ranked_ids if max_costs[device_id] >= cost],

@@ -50,6 +50,8 @@ _UNSENT_POLL_INTERVAL_S = 0.02
 # Once every accountant has failed, a device waits for this share of the time that its grant still lasts.
 _RETRY_SLACK_FRACTION = 1 / 3
 _MAX_BACKOFF_DELAY_S = 4.0
+# A device does not know its fleet's size, but edges grow with it. So the attempts of all stay below 30,000 a second.
+_MAX_BACKOFF_DELAY_S_PER_EDGE = 0.1
 
 _logger = logging.getLogger(__name__)
 
@@ -159,10 +161,15 @@ class AccountLink:
             if response.reservation:
                 self._verify_grant(response.reservation, request.expected_incarnation + 1)
 
-        while True:
+        def build_request() -> budget_messages.OpenIncarnationRequest:
+            """The first grant grows with the wait for it, so an overloaded accountant gets fewer renewals."""
+            nonlocal request
             request = replace(request, reservation=self._build_first_reservation(request.expected_incarnation + 1))
+            return request
+
+        while True:
             response, sent_at_s = await self._call_accountants(
-                budget_messages.OPEN_INCARNATION, request, verify_response
+                budget_messages.OPEN_INCARNATION, build_request, verify_response
             )
             if response.is_opened:
                 self._first_reservation = None
@@ -209,7 +216,7 @@ class AccountLink:
         if self._incarnation:
             request = budget_messages.CloseIncarnationRequest(self._incarnation)
             with contextlib.suppress(DpsplitError):
-                call = self._call_accountants(budget_messages.CLOSE_INCARNATION, request)
+                call = self._call_accountants(budget_messages.CLOSE_INCARNATION, lambda: request)
                 await wait_with_timeout(call, _CLOSE_TIMEOUT_S)
 
     async def maintain_reservation(self) -> None:
@@ -257,9 +264,10 @@ class AccountLink:
             lease_s=self._compute_lease_s(),
             known_spend=self._spend_record.spend,
         )
+        extended_request = replace(request, frame_limit=self._camera.extend_frame_limit(request.frame_limit))
         response, sent_at_s = await self._call_accountants(
             budget_messages.RESERVE_BUDGET,
-            replace(request, frame_limit=self._camera.extend_frame_limit(request.frame_limit)),
+            lambda: extended_request,
             lambda response: self._verify_grant(response, request.incarnation),
         )
         return _Reservation(request, response, sent_at_s)
@@ -315,7 +323,7 @@ class AccountLink:
     async def _call_accountants(
         self,
         method: Method[RequestT, ResponseT],
-        request: RequestT,
+        build_request: Callable[[], RequestT],
         verify_response: Callable[[ResponseT], None] | None = None,
     ) -> tuple[ResponseT, float]:
         """Repeat the request until it is answered. Return the response, and the boot time at which its attempt started.
@@ -323,7 +331,9 @@ class AccountLink:
         Each attempt goes to one accountant, and the next to another. A denial is raised only when every accountant has
         denied the request, so that no single one can end this run.
         """
-        runtime, delays_s = self._runtime, generate_backoff_delays(max_delay_s=_MAX_BACKOFF_DELAY_S)
+        runtime = self._runtime
+        fleet_delay_s = _MAX_BACKOFF_DELAY_S_PER_EDGE * len(runtime.fleet.get_endpoints(Role.EDGE))
+        delays_s = generate_backoff_delays(max_delay_s=max(_MAX_BACKOFF_DELAY_S, fleet_delay_s))
         failure_count, denying_names = 0, set()
         while True:
             if warning := describe_expiry(runtime.credentials.expires_at_s, runtime.get_wall_time_s()):
@@ -332,7 +342,7 @@ class AccountLink:
             sent_at_s = time.clock_gettime(time.CLOCK_BOOTTIME)
             endpoint = endpoints[self._accountant_index % len(endpoints)]
             try:
-                response = await runtime.client.call_method(endpoint, method, request)
+                response = await runtime.client.call_method(endpoint, method, build_request())
                 if verify_response:
                     verify_response(response)
                 return response, sent_at_s

@@ -10,18 +10,18 @@ from dpsplit.configuration.privacy import MAX_FPS
 from dpsplit.device.transitions import GrantReceived
 from dpsplit.flat_objects import FlatObject, declare_fields
 from dpsplit.privacy.spending import SpendingLimits
-from dpsplit.protocol.budget_messages import MAX_GRANT_S, ReserveBudgetRequest
+from dpsplit.protocol.budget_messages import MAX_BUDGET_FRACTION, MAX_GRANT_S, ReserveBudgetRequest
 from dpsplit.protocol.signatures import Signed
 
 # All in seconds of frames at the cap. A run renews once less than its reserve is unspent, which it then has for an
 # outage of the control plane.
 FIRST_GRANT_S, _FIRST_RESERVE_S, _MAX_RESERVE_S = 30, 10, 900
 _GRANT_PER_AGE, _RESERVE_PER_AGE = 2, 0.75
+# The reserve grows from this age. A fleet that starts together then spreads its first renewals from 10 to 20 s.
+_FIRST_RESERVE_AGE_S = 20
 STEADY_AGE_S = 900  # from which the reserve is above 10 minutes
 _FRAME_LIMIT_BLOCK_S = 10
 _MIN_RESERVE_FRAME_COUNT = 2
-# A restart forfeits the unspent grant, so a grant above the first size takes at most this share of what is left.
-_MAX_BUDGET_FRACTION = 0.25
 
 
 def compute_grant_s(age_s: float) -> float:
@@ -48,6 +48,7 @@ class Budget(FlatObject):
     spent_total: int
     unreserved_budget: int
     frame_count: int
+    _earlier_frame_count: int  # of this run, before the open incarnation
     planned_frame_count: int
     _lease_ends_at_boot_s: float
     _suspended_s: float  # as of `measure_suspension`
@@ -60,6 +61,8 @@ class Budget(FlatObject):
         self._block_frame_count = max(2, math.ceil(_FRAME_LIMIT_BLOCK_S * self._fps))
         self.get_suspended_s: Callable[[], float] = lambda: 0.0
         self.get_unsent_cost: Callable[[], int] = lambda: 0  # of the releases that are charged, and wait for their slot
+        self._earlier_frame_count = 0
+        self.frame_count = 0
         self.forfeit_grant()
 
     def set_limits(self, limits: SpendingLimits) -> None:
@@ -127,6 +130,7 @@ class Budget(FlatObject):
             self._block_frame_count = max(self._block_frame_count, span)
 
     def forfeit_grant(self) -> None:
+        self._earlier_frame_count += self.frame_count
         self.grant: Signed | None = None
         self.has_grant = False
         self._lease_ends_at_boot_s = -math.inf
@@ -152,6 +156,7 @@ class Budget(FlatObject):
             frame_limit,
             spent_total=self.spent_total,
             min_release_cost=self.min_cost,
+            optional_cost=0 if self.has_grant else self._compute_waiting_cost(),
         )
 
     def accept_grant(self, received: GrantReceived) -> bool:
@@ -169,14 +174,22 @@ class Budget(FlatObject):
         self.has_grant = True
         return True
 
+    def _compute_waiting_cost(self) -> int:
+        """Return by how much the first grant has grown while the run waited for it. The budget is not known yet."""
+        growth_s = compute_grant_s(self.initial_age_s + self._get_age_s()) - compute_grant_s(self.initial_age_s)
+        return math.floor(growth_s * self._fps) * self._cap
+
+    def _get_age_s(self) -> float:
+        return 0.0 if self._is_recorded else (self._earlier_frame_count + self.frame_count) / self._fps
+
     def _compute_sizes(self) -> tuple[int, int]:
         """Return the cost to reserve ahead, and the reserve. A file renews with its frame limit, so both stay small."""
-        age_s = 0.0 if self._is_recorded else self.initial_age_s + self.frame_count / self._fps
+        age_s = 0.0 if self._is_recorded else self.initial_age_s + self._get_age_s()
         if self.has_grant:
-            max_grant_s = _MAX_BUDGET_FRACTION * self.remaining_budget / (self._fps * self._cap)
+            max_grant_s = MAX_BUDGET_FRACTION * self.remaining_budget / (self._fps * self._cap)
             if max_grant_s < MAX_GRANT_S:
                 age_s = max(0.0, min(age_s, (max_grant_s - FIRST_GRANT_S) / _GRANT_PER_AGE))
-        reserve_s = min(_MAX_RESERVE_S, _FIRST_RESERVE_S + _RESERVE_PER_AGE * age_s)
+        reserve_s = min(_MAX_RESERVE_S, _FIRST_RESERVE_S + _RESERVE_PER_AGE * max(0.0, age_s - _FIRST_RESERVE_AGE_S))
         reserve_frame_count = max(_MIN_RESERVE_FRAME_COUNT, math.ceil(reserve_s * self._fps))
         grant_frame_count = max(reserve_frame_count + 1, math.floor(compute_grant_s(age_s) * self._fps))
         return grant_frame_count * self._cap, reserve_frame_count * self._cap

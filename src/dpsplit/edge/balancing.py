@@ -60,7 +60,7 @@ class Balancer:
         self.handlers: Handlers = {LIST_EDGES: self._list_edges}
 
     async def run_forever(self) -> None:
-        accountants = self._runtime.fleet.get_endpoints(Role.ACCOUNTANT)
+        accountants = self._runtime.fleet.primary_accountants
         await run_concurrently(
             self._move_devices(), self._follow_peer_versions(), run_for_each(accountants, self._announce_edge)
         )

@@ -33,7 +33,7 @@ _START_FAILURE_COUNT = 20
 async def watch_servers(runtime: Runtime, thread: StateThread, catch_up: CatchUp) -> NoReturn:
     """Also follow the counts of each edge, and of each other feed service."""
     configuration, fleet = runtime.configuration, runtime.fleet
-    accountants = ReplicaClient(runtime.client, fleet.get_endpoints(Role.ACCOUNTANT))
+    accountants = ReplicaClient(runtime.client, fleet.primary_accountants)
     roles = [role for role in Role if role is not Role.AGGREGATION_HELPER or configuration.rounds.enabled]
     tasks: dict[tuple[Role, str], tuple[Endpoint, asyncio.Task[None]]] = {}
     listed: dict[tuple[Role, str], Endpoint] = {}

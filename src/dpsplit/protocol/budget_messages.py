@@ -15,6 +15,8 @@ from dpsplit.protocol.signatures import Signed, Statement
 # written for as long.
 MAX_GRANT_S = 1200
 MIN_LEASE_S = 90
+# A restart forfeits the unspent grant, so a grant above the first size takes at most this share of what is left.
+MAX_BUDGET_FRACTION = 0.25
 MAX_SOURCE_COUNT = 1000  # recorded sources per account
 # An accountant's UnavailableError with this text asks for `PRESENT_CERTIFICATE`.
 UNKNOWN_CERTIFICATE_TEXT = "the last certificate that this device has shown has expired or is outdated; renew it"
@@ -73,6 +75,7 @@ class ReserveBudgetRequest(Struct, frozen=True, omit_defaults=True):
     lease_s: Annotated[int, Meta(ge=1, le=MAX_GRANT_S)] = MIN_LEASE_S
     min_release_cost: Count = 0
     known_spend: Count = 0  # the highest `feature_spend` that the device has been told
+    optional_cost: Count = 0  # the part of `cumulative_total` that is granted only within `MAX_BUDGET_FRACTION`
 
     def can_release(self, granted_total: int) -> bool:
         """If false, no frame leaves before a later reservation, so `frame_limit` is not stored."""

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import random
 import socket
 import time
 from dataclasses import dataclass
@@ -33,6 +34,8 @@ from dpsplit.transport.udp_sockets import connect_udp_socket
 _MAX_EXCHANGE_COUNT = 4
 # TCP's initial retransmission timeout (RFC 6298). A server answers a copy from memory.
 _RETRANSMISSION_INTERVAL_S = 1.0
+# Each interval is shorter by up to this share, so that devices that start together do not repeat together.
+_RETRANSMISSION_JITTER = 0.25
 _MAX_REQUEST_LIFETIME_S = datagram_calls.MAX_REQUEST_LIFETIME_MS / 1000 / 2
 _PROBE_COUNT = 4
 _PROBE_TIMEOUT_S = 1
@@ -169,12 +172,15 @@ async def probe_datagram_port(endpoint: Endpoint) -> bool:
 
 
 async def _exchange_datagrams(udp_socket: socket.socket, request: bytes, reply_key: bytes = b"") -> SignedKey | Result:
-    """Send `request` until its reply arrives, and ignore every other datagram."""
+    """Send `request` until its reply arrives, and ignore every other datagram. The interval doubles from the third."""
     request_id = datagram_calls.read_request_id(request)
+    sent_count = 0
     while True:
+        interval_s = _RETRANSMISSION_INTERVAL_S * 2 ** max(0, sent_count - 1)
+        sent_count += 1
         udp_socket.send(request)
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_RETRANSMISSION_INTERVAL_S):
+            async with asyncio.timeout(interval_s * random.uniform(1 - _RETRANSMISSION_JITTER, 1)):
                 while True:
                     datagram = await asyncio.get_running_loop().sock_recv(udp_socket, MAX_DATAGRAM_BYTES)
                     if datagram_calls.read_reply_id(datagram) == request_id:

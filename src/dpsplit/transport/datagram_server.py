@@ -26,7 +26,8 @@ from dpsplit.transport.udp_sockets import enlarge_buffers
 # The caller has proved that it holds its key. Every handler must check that this key is the named device's.
 CallHandler = Callable[[Identity, str, bytes], Awaitable[bytes]]
 
-MAX_RUNNING_COUNT = 1024
+# Bounds the store's queue too: the calls of 16 accountants take it under the second after which a client fails over.
+MAX_RUNNING_COUNT = 512
 MAX_RUNNING_COUNT_PER_KEY = 8
 # The kernel doubles this, and then holds about 1,800 requests, which take under a second to answer.
 RECEIVE_BUFFER_BYTES = 2**21

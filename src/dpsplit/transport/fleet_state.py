@@ -31,6 +31,7 @@ from dpsplit.transport.credentials import Credentials
 
 STATEMENT_FILE_NAME = "fleet-statement.msgpack"
 _OMISSIONS_SUFFIX = ".omitted-1"  # the number is the format's version
+_PRIMARY_ACCOUNTANT_COUNT = 3
 _CURRENT_TIMEOUT_S = 1.0
 _SAVE_TIMEOUT_S = 5.0  # so that a disk that hangs does not hide later statements
 
@@ -65,6 +66,10 @@ class FleetState:
         self.reported_number: int | None = None
         self.outdated = asyncio.Event()  # set when `reported_number` is above the statement's
         self._reported_approval_serial = 0
+        # The first accountants by name, which alone list the edges and scan the accounts. Their cost for that does not
+        # fall as accountants are added. Later statements update the list in place.
+        self.primary_accountants: list[Endpoint] = []
+        self._update_endpoints()
         self._load_statement()
 
     @property
@@ -180,6 +185,8 @@ class FleetState:
     def _update_endpoints(self) -> None:
         for role, endpoints in self._endpoints.items():
             endpoints[:] = self._merge_endpoints(role)
+        accountants = sorted(self.get_endpoints(Role.ACCOUNTANT), key=lambda endpoint: endpoint.name)
+        self.primary_accountants[:] = accountants[:_PRIMARY_ACCOUNTANT_COUNT]
 
     def _merge_endpoints(self, role: Role) -> list[Endpoint]:
         members = self._configuration.get_endpoints(role) if role is Role.STORE else ()

@@ -33,6 +33,7 @@ _TRANSFER_TIMEOUT_S = 10.0
 _PUSH_TIMEOUT_S = 2.0
 _HEDGE_DELAY_S = 0.1
 _POLLED_EDGE_COUNT = 2  # per interval
+_POLLED_SOURCE_COUNT = 3  # per interval, so that polls do not grow with the product of edges and accountants
 _EDGE_POLLING_ROLES = (Role.EDGE, Role.COORDINATOR, Role.FEED)
 # The role that a server polls. The store reads its own records, and accountants push what a restore has lost.
 _SOURCE_ROLES = {Role.ACCOUNTANT: Role.STORE} | dict.fromkeys(
@@ -172,7 +173,9 @@ async def synchronize_server(runtime: Runtime, *, edge_count: int | None = None)
     fleet = runtime.fleet
     if runtime.role not in _SOURCE_ROLES:
         return
-    sources = list(fleet.get_endpoints(_SOURCE_ROLES[runtime.role]))
+    sources = _shuffle_endpoints(fleet.get_endpoints(_SOURCE_ROLES[runtime.role]))
+    if edge_count is not None and not fleet.source_error:
+        sources = sources[:_POLLED_SOURCE_COUNT]
     all_edges = fleet.get_endpoints(Role.EDGE) if runtime.role in _EDGE_POLLING_ROLES else ()
     own_key = runtime.role, runtime.name
     edges = [edge for edge in all_edges if (edge.role, edge.name) != own_key]
