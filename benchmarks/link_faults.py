@@ -55,6 +55,7 @@ def summarize_report(report, scenario):
         "first_session_p99_s": report["milestones_s"]["first_session"]["p99"],
         "on_time_percent": round(100 * report["frames"]["offloaded"] / report["frames"]["eligible"], 2),
         "opened_sessions": sum(seconds["opened_sessions"]),
+        "session_reasons": report["opened_sessions_by_reason"],
         "first_edge_rates": report["edges"]["edge-0"]["served_by_second"][::5],
         "edge_us_per_frame": report["cpu_microseconds_per_frame"]["edge"],
         "edge_p99_ms": max(edge["edge_ms"]["p99"] or 0 for edge in report["edges"].values()),

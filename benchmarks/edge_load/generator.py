@@ -42,6 +42,7 @@ class Trial:
     refused_fraction: float
     unanswered_fraction: float
     withheld_fraction: float
+    late_fraction_of_sent: float  # with neither an answer nor a refusal by the deadline
     p50_ms: float
     p99_ms: float
     checked_reply_count: int
@@ -78,6 +79,7 @@ def run_trial(
     answered_ms = latencies_ms[statuses == Status.OK]
     on_time_count = int((answered_ms <= time_limit_ms).sum())
     p50_ms, p99_ms = np.percentile(answered_ms if len(answered_ms) else [0], [50, 99]).tolist()
+    is_late = (latencies_ms > time_limit_ms) | (statuses == _UNANSWERED)
     return Trial(
         offered_frames_per_s=round(len(statuses) / duration_s),
         on_time_frames_per_s=round(on_time_count / duration_s),
@@ -85,6 +87,7 @@ def run_trial(
         refused_fraction=round(float((statuses > Status.OK).mean()), 5),
         unanswered_fraction=round(float((statuses == _UNANSWERED).mean()), 5),
         withheld_fraction=round(float((statuses == _WITHHELD).mean()), 5),
+        late_fraction_of_sent=round(float(is_late[statuses != _WITHHELD].mean()), 5),
         p50_ms=round(p50_ms, 1),
         p99_ms=round(p99_ms, 1),
         checked_reply_count=sum(share[2] for share in shares),

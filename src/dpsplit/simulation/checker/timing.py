@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from dpsplit.common.events import Ready
 from dpsplit.device.events import UploadSent
 from dpsplit.protocol.datagrams import DEADLINE_MS, Status
+from dpsplit.protocol.messages import OPEN_SESSION
 from dpsplit.simulation.checker.device_history import DeviceHistory, ProcessRun, get_end_s, join_records
 from dpsplit.simulation.checker.fault_impact import get_fault_key
 from dpsplit.simulation.checker.summary import Summary, count_in_bins
@@ -79,6 +80,9 @@ def _add_milestones(history: DeviceHistory) -> None:
         summary.add_maximum("start_up_s", start_s - time_s)
     session_times_s = np.array([time_s for run in history.runs for time_s, _ in run.channels]) - start_s
     summary.add_total("timeline/opened", count_in_bins(session_times_s[session_times_s > 0], record.second_count))
+    for call in (call for run in history.runs for call in run.decode_calls(OPEN_SESSION)):
+        if call.response and call.answered_at_s > start_s:
+            summary.add_total(f"session_reason/{call.request.reason}", 1)
     first_reply_s = min((run.replies["time_s"].min(initial=math.inf) for run in history.runs), default=math.inf)
     add_milestone(summary, "first_session", first_reply_s - start_s)
     times_s = [run.offloaded_results["time_s"].min(initial=math.inf) for run in history.runs]

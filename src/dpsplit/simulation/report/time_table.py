@@ -50,6 +50,7 @@ def build_time_table(checked_run: CheckedRun, versions: list[dict[str, Any]]) ->
             ),
         },
         "opened_session_count": int(np.sum(totals.get("timeline/opened", 0))),
+        "opened_sessions_by_reason": select_by_prefix(totals, "session_reason"),
         "edges": {
             name: {
                 "edge_ms": _describe_durations(edge["edge"]),
