@@ -10,7 +10,7 @@ from dpsplit.administration.restore import reconcile_store
 from dpsplit.administration.restore_plan import RestoreOptions
 from dpsplit.common.errors import ConflictError
 from dpsplit.protocol.identity import Role
-from dpsplit.store.statement_records import POLICY_PREFIX, decode_statement
+from dpsplit.store.statement_records import POLICY_PREFIX, read_whole_statement
 from tests.support.accountant import open_operator
 from tests.support.backups import replace_store
 from tests.support.store import open_store, serve_store
@@ -23,6 +23,8 @@ COMMANDS = {
     "revoke_a": lambda client: client.revoke_devices(["a"]),
     "revoke_b": lambda client: client.revoke_devices(["b"]),
     "revoke_server": lambda client: revoke_credential(client, SERVER_KEY),
+    "revoke_chunk_0": lambda client: revoke_chunk(client, 0),
+    "revoke_chunk_1": lambda client: revoke_chunk(client, 1),
 }
 
 
@@ -33,6 +35,11 @@ def isolate_second_witness(tmp_path, monkeypatch):
 
 async def revoke_credential(client, key_digest):
     await client.change_statement(client.build_action("revoke_certificate", ""), revoked_credential_keys=[key_digest])
+
+
+async def revoke_chunk(client, index):
+    keys = [number.to_bytes(32) for number in range(2048 * index, 2048 * (index + 1))]
+    await client.change_statement(client.build_action("revoke", ""), revoked_device_keys=keys)
 
 
 async def run_commands(deployment, names, *, operator_name="operator", clock_offset_s=0):
@@ -62,7 +69,8 @@ async def run_reconcile(deployment, path):
 
 async def read_statement(deployment):
     async with serve_store(deployment), open_store(deployment) as store:
-        return decode_statement({key: entry.value for key, entry in (await store.scan_prefix(POLICY_PREFIX)).items()})
+        values = {key: entry.value for key, entry in (await store.scan_prefix(POLICY_PREFIX)).items()}
+        return await read_whole_statement(store, values, {})
 
 
 def summarize_statement(signed):
@@ -78,6 +86,7 @@ def summarize_statement(signed):
         (["revoke_a", "revoke_b"], ["stop"], {}, (True, False, 2)),
         (["pause", "revoke_server"], ["revoke_a", "revoke_b", "stop"], {}, (True, True, 3)),
         (["stop", "resume"], ["revoke_a"], {}, (False, False, 1)),
+        (["revoke_chunk_0"], ["revoke_a", "revoke_chunk_1"], {}, (False, False, 4097)),
         (["stop"], ["resume"], {"clock_offset_s": 30}, (True, False, 0)),
         (["stop"], ["resume"], {"clock_offset_s": 90}, (False, False, 0)),
         (["revoke_a"], ["stop"], {"loses_restore": True}, (True, False, 1)),

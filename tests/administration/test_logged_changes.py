@@ -260,7 +260,9 @@ def test_replacement_ends_only_a_revocation_that_it_has_seen(monkeypatch, is_for
     seen_account = account if is_forked else ledger.revoke_device(account)
     replacement = build_change("first", "replace_board", 100, seen_account, lambda a: ledger.replace_key(a, b"2" * 32))
     values = dict(revocation.puts) if is_revocation_stored else {key: encode_record(account)}
-    statement = mock.Mock(decode_device_keys=lambda: {account.key_digest})  # both actions revoke that key
+    statement = mock.Mock(
+        decode_device_keys=lambda: {account.key_digest}, revoked_chunks=()
+    )  # both actions revoke that key
     monkeypatch.setattr(account_restoration, "list_statements", lambda _: [statement])
     monkeypatch.setattr(account_restoration, "select_highest_statement", lambda _: {})
     merged = account_restoration.merge_changes(

@@ -17,9 +17,10 @@ from dpsplit.migrations.frozen_ledger import charge_frozen_ledger, list_default_
 from dpsplit.privacy.profiles import PROFILE_EPSILONS, Profile, get_profile
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.budget_messages import MAX_GRANT_S
+from dpsplit.protocol.statement_chunks import collect_device_keys
 from dpsplit.store.label_records import BUCKET_PREFIX, select_later_bucket
 from dpsplit.store.records import encode_record
-from dpsplit.store.statement_records import list_statements, select_highest_statement
+from dpsplit.store.statement_records import decode_chunks, list_statements, select_highest_statement
 
 # A restore's first version grows by at least 1 a second. This is several times the rate at which one account commits.
 _INCARNATIONS_PER_VERSION = 10_000
@@ -85,7 +86,7 @@ def merge_changes(values: Mapping[str, bytes], changes: Iterable[Change]) -> dic
         for change in changes
         if not any(key.startswith(records.LOG_PREFIXES) and key in values for key in change.puts)
     ]
-    revoked_device_keys = set().union(*(signed.decode_device_keys() for signed in statements))
+    revoked_device_keys = collect_device_keys(statements, decode_chunks(values))
     stored_actions = sorted(decode_actions(values).values(), key=lambda action: action.time_s)
     repeated_actions = [action for change in changes for action in decode_actions(change.puts).values()]
     revoked_device_keys |= _find_forked_keys(stored_actions, repeated_actions)

@@ -1,19 +1,23 @@
 """An operator's changes, on the operator's own disk. A restore repeats those that its backup lacks."""
 
+import contextlib
 import os
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
 
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.common.files import create_private_directory, synchronize_directory
+from dpsplit.common.files import create_private_directory, synchronize_directory, write_file_atomically
 from dpsplit.configuration.deployment import Configuration
+from dpsplit.protocol.fleet_statement import MAX_CALL_CHUNK_COUNT, decode_device_keys
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.statement_chunks import Chunks
 from dpsplit.transport.runtime import Runtime
 
 FORMAT_VERSION = 1
 CHANGE_LOG_FILE_NAME = "changes.jsonl"
+_CHUNK_INDEX_FILE_NAME = "logged-chunks-1"  # the digests of the chunks in the log; the number is the format's version
 _MAX_LINE_BYTES = 2**24
 _TAIL_BYTES = 2**20
 
@@ -35,6 +39,7 @@ class Change(msgspec.Struct, frozen=True, omit_defaults=True):
     confirmation: Confirmation | None = None  # of an earlier line
     awaits_confirmation: bool = False  # a later line confirms its commit; up to release 0.3.0 that line could be lost
     sent_model: tuple[bytes, str] | None = None  # the digest and name of a model whose version a later line holds
+    chunks: list[bytes] = []  # of the revoked devices of later lines' statements
 
 
 def append_change(
@@ -44,20 +49,41 @@ def append_change(
     *,
     awaits_confirmation: bool = False,
     sent_model: tuple[bytes, str] | None = None,
+    chunks: Sequence[bytes] = (),
 ) -> None:
     path = runtime.data_directory / CHANGE_LOG_FILE_NAME
     if not path.exists():
         create_private_directory(path.parent)
+        path.with_name(_CHUNK_INDEX_FILE_NAME).unlink(missing_ok=True)
         path.touch(mode=0o600)
         synchronize_directory(path.parent)
     change = Change(
-        FORMAT_VERSION, runtime.get_wall_time_s(), dict(puts), confirmation, awaits_confirmation, sent_model
+        FORMAT_VERSION,
+        runtime.get_wall_time_s(),
+        dict(puts),
+        confirmation,
+        awaits_confirmation,
+        sent_model,
+        list(chunks),
     )
     with path.open("ab") as file:
         # The leading newline ends a line that a crash left incomplete.
         file.write(b"\n" + msgspec.json.encode(change))
         file.flush()
         os.fsync(file.fileno())
+
+
+def append_chunks(runtime: Runtime, chunks: Chunks) -> None:
+    """Log those of `chunks` that the log lacks, so that a restore needs no other log to complete its statements."""
+    index_path = runtime.data_directory / _CHUNK_INDEX_FILE_NAME
+    logged_digests = frozenset[bytes]()
+    with contextlib.suppress(FileNotFoundError):
+        if index_path.with_name(CHANGE_LOG_FILE_NAME).exists():
+            logged_digests = decode_device_keys(index_path.read_bytes())
+    if new_chunks := [bytes(chunks[digest]) for digest in chunks.keys() - logged_digests]:
+        for start in range(0, len(new_chunks), MAX_CALL_CHUNK_COUNT):
+            append_change(runtime, {}, chunks=new_chunks[start : start + MAX_CALL_CHUNK_COUNT])
+        write_file_atomically(index_path, b"".join(logged_digests.union(chunks)))
 
 
 def list_change_logs(configuration: Configuration) -> list[Path]:

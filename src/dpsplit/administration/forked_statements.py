@@ -5,6 +5,8 @@ import itertools
 from collections.abc import Iterable, Mapping, Sequence, Set
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from dpsplit.administration.change_log import Change
 from dpsplit.administration.logged_changes import CLOCK_MARGIN_S, RESTORE_ACTION, decode_actions
 from dpsplit.administration.statement_publisher import (
@@ -17,8 +19,9 @@ from dpsplit.administration.statement_publisher import (
 from dpsplit.common.errors import ConflictError, PermissionDeniedError
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.fleet_statement import FleetStatement, SignedFleetStatement
+from dpsplit.protocol.statement_chunks import Chunks, collect_device_keys, join_statement
 from dpsplit.store.interface import ABSENT_REVISION
-from dpsplit.store.statement_records import HEADER_KEY, decode_statement
+from dpsplit.store.statement_records import HEADER_KEY, decode_chunks, decode_statement
 from dpsplit.transport.runtime import Runtime
 
 # By field of the statement: the actions that set and clear it.
@@ -73,7 +76,8 @@ def find_statement_fork(
                 runtime.fleet.verify_signature(stored)
                 history.append(LoggedStatement(stored.decode_body(), None))
             committed.insert(0, stored)
-    if (fork_number := _find_fork_number(history, committed)) is None:
+    chunks = decode_chunks(values)
+    if (fork_number := _find_fork_number(history, committed, chunks)) is None:
         return None
 
     statements = [*committed, *(signed for key, signed in new_statements.items() if key not in lost)]
@@ -91,7 +95,7 @@ def find_statement_fork(
     ]
     latest_rotation = max(reversed(bodies), key=lambda body: body.credential_number)
     merged_change = StatementChange(
-        revoked_device_keys=set().union(*(signed.decode_device_keys() for signed in statements)),
+        revoked_device_keys=collect_device_keys(statements, chunks),
         revoked_credential_keys={key for body in bodies for key in body.revoked_credential_keys},
         servers=max(publications, key=lambda item: item[0])[1].servers if publications else None,
         retired_servers=tuple(server for body in bodies for server in body.retired_servers),
@@ -102,7 +106,7 @@ def find_statement_fork(
         key_set_id=latest_rotation.key_set_id,
         is_forced=True,
     )
-    return StatementFork(highest, merged_change)
+    return StatementFork(join_statement(highest, chunks), merged_change)
 
 
 async def sign_merged_statement(runtime: Runtime, fork: StatementFork, *, restore_version: int) -> SignedFleetStatement:
@@ -128,7 +132,9 @@ async def sign_merged_statement(runtime: Runtime, fork: StatementFork, *, restor
     return signed
 
 
-def _find_fork_number(history: Iterable[LoggedStatement], committed: Sequence[SignedFleetStatement]) -> int | None:
+def _find_fork_number(
+    history: Iterable[LoggedStatement], committed: Sequence[SignedFleetStatement], chunks: Chunks
+) -> int | None:
     """Return the lowest number of a statement that a later one cannot descend from. No clock is consulted."""
     numbers = []
     for earlier, later in itertools.pairwise(sorted(history, key=lambda item: item.body.number)):
@@ -136,10 +142,13 @@ def _find_fork_number(history: Iterable[LoggedStatement], committed: Sequence[Si
         if (earlier.is_lost or later.is_lost) and (has_reused_number or _has_dropped_switch(earlier, later)):
             numbers.append(earlier.body.number)
     highest = max(committed, key=lambda signed: signed.decode_body().number)
-    device_keys, credential_keys = highest.decode_device_keys(), set(highest.decode_body().revoked_credential_keys)
+    device_keys = collect_device_keys([highest], chunks)
+    credential_keys = set(highest.decode_body().revoked_credential_keys)
     for signed in committed:
         body = signed.decode_body()
-        if not (signed.decode_device_keys() <= device_keys and credential_keys >= set(body.revoked_credential_keys)):
+        other_digests = tuple(set(signed.revoked_chunks).difference(highest.revoked_chunks))
+        other_keys = collect_device_keys([replace(signed, revoked_chunks=other_digests)], chunks)
+        if not (other_keys <= device_keys and credential_keys >= set(body.revoked_credential_keys)):
             numbers.append(body.number)
     return min(numbers, default=None)
 

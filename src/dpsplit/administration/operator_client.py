@@ -22,6 +22,7 @@ from dpsplit.accountant.ledger import Account, BudgetPlan
 from dpsplit.administration.change_log import (
     Confirmation,
     append_change,
+    append_chunks,
     list_change_logs,
     list_trailing_changes,
     read_last_confirmation,
@@ -39,6 +40,7 @@ from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.privacy.accounting import COST_PER_EPSILON
 from dpsplit.protocol.account_messages import OperatorAction, check_reason
+from dpsplit.protocol.fleet_statement import MAX_CALL_CHUNK_COUNT, SignedFleetStatement
 from dpsplit.store.client import connect_store
 from dpsplit.store.interface import (
     ABSENT_REVISION,
@@ -51,7 +53,7 @@ from dpsplit.store.interface import (
 )
 from dpsplit.store.records import encode_record
 from dpsplit.store.rollback import describe_rollback
-from dpsplit.store.statement_records import HEADER_KEY, encode_statement
+from dpsplit.store.statement_records import HEADER_KEY, encode_chunks, encode_statement, split_revocations
 from dpsplit.transport.rpc_client import retry_unavailable
 from dpsplit.transport.runtime import Runtime
 from dpsplit.transport.statement_relay import push_statement
@@ -286,10 +288,20 @@ class OperatorClient:
             signed = sign_successor(self.runtime, stored, change, restore_version=self.restore_version)
             if signed is None:
                 return servers
+            await self._write_chunks(signed, stored.signed if stored.revision else None)
             puts = encode_statement(signed) | build_log_put(action)
             if await self.commit_change(Transaction({HEADER_KEY: stored.revision}, puts)):
                 await self.runtime.fleet.adopt_statement(signed)
                 return servers
+
+    async def _write_chunks(self, signed: SignedFleetStatement, stored: SignedFleetStatement | None) -> None:
+        """Log and store the chunks of `signed`. The store has those of `stored`."""
+        chunks = split_revocations(signed)
+        await asyncio.to_thread(append_chunks, self.runtime, chunks)
+        digests = list(chunks.keys() - split_revocations(stored).keys())
+        for start in range(0, len(digests), MAX_CALL_CHUNK_COUNT):
+            puts = encode_chunks({digest: chunks[digest] for digest in digests[start : start + MAX_CALL_CHUNK_COUNT]})
+            await retry_unavailable(functools.partial(self.store.commit_transaction, Transaction({}, puts)))
 
     async def _revoke_replaced_keys(
         self, entries: Mapping[str, Entry | None], transition: _Transition, action: OperatorAction

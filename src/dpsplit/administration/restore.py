@@ -18,7 +18,7 @@ from dpsplit.administration.account_restoration import (
     restore_accounts,
 )
 from dpsplit.administration.backup_file import read_pages, write_backup
-from dpsplit.administration.change_log import append_change
+from dpsplit.administration.change_log import append_change, append_chunks
 from dpsplit.administration.fenced_writer import SOURCE_PATH_KEY, start_fenced_writer
 from dpsplit.administration.forked_statements import sign_merged_statement
 from dpsplit.administration.logged_changes import CLOCK_MARGIN_S, RESTORE_ACTION
@@ -47,7 +47,14 @@ from dpsplit.protocol.budget_messages import MAX_GRANT_S
 from dpsplit.store.interface import COMPLETE_KEY, ROLLBACK_KEY, Transaction
 from dpsplit.store.records import encode_record, iterate_current_pages, read_latest_entry, read_serving_entry
 from dpsplit.store.service import STATE_LIFETIME_S
-from dpsplit.store.statement_records import HEADER_KEY, decode_statement, encode_statement, list_statements
+from dpsplit.store.statement_records import (
+    HEADER_KEY,
+    decode_statement,
+    encode_chunks,
+    encode_statement,
+    list_statements,
+    split_revocations,
+)
 from dpsplit.transport.rpc_client import retry_unavailable
 from dpsplit.transport.runtime import Runtime
 from dpsplit.transport.statement_relay import push_statement
@@ -234,6 +241,9 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
     # The merged statement is a part of the last write, so no process has it if the restore is interrupted before.
     fork = plan.statement_fork
     merged = await sign_merged_statement(runtime, fork, restore_version=marker.min_version) if fork else None
+    chunks = split_revocations(merged)
+    await writer.write_values(encode_chunks(chunks))
+    append_chunks(runtime, chunks)
     puts = log_put | (encode_statement(merged) if merged else {})
     await writer.commit_last_write({COMPLETE_KEY: b""} | puts, unique_key=log_key)
     append_change(runtime, puts)

@@ -29,14 +29,23 @@ from dpsplit.administration.logged_changes import (
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.configuration.privacy import MAX_FPS
 from dpsplit.protocol.account_messages import OperatorAction, check_reason
+from dpsplit.protocol.statement_chunks import index_chunks
 from dpsplit.store.interface import LABEL_PREFIX, ROLLBACK_KEY
 from dpsplit.store.records import RESTORE_KEY, RestoreMarker, decode_record
 from dpsplit.store.rollback import UPTIME_KEY, Uptime, record_heartbeat
-from dpsplit.store.statement_records import decode_statement
+from dpsplit.store.statement_records import CHUNK_PREFIX, decode_statement, encode_chunks, list_statements
 from dpsplit.transport.runtime import Runtime
 
 _FEED_ACTION_PREFIX = "feed/actions/"
-_REWRITTEN_PREFIXES = (records.ACCOUNT_PREFIX, *records.LOG_PREFIXES, "policy/", LABEL_PREFIX, "store/", RESTORE_KEY)
+_REWRITTEN_PREFIXES = (
+    records.ACCOUNT_PREFIX,
+    *records.LOG_PREFIXES,
+    "policy/",
+    CHUNK_PREFIX,
+    LABEL_PREFIX,
+    "store/",
+    RESTORE_KEY,
+)
 _OBSOLETE_PREFIX = "answers/"  # release 0.1 let the aggregation helper use the fleet's store
 
 Interval = tuple[float, float]
@@ -95,7 +104,9 @@ def plan_restore(runtime: Runtime, path: Path, options: RestoreOptions) -> Resto
     committed_keys, lost_keys, marker = set(actions), set(), RestoreMarker(min_version=0)
     if RESTORE_KEY in values:
         marker = decode_record(RESTORE_KEY, values[RESTORE_KEY], RestoreMarker)
+    chunks = dict(runtime.fleet.chunks)
     for change in itertools.chain.from_iterable(map(read_changes, log_paths)):
+        chunks |= index_chunks(change.chunks)
         logged_actions |= decode_actions(change.puts, records.LOG_PREFIXES)
         logged_statements |= decode_logged_statements(change.puts)
         if (confirmation := change.confirmation) and confirmation.deployment_id == header.deployment_id:
@@ -118,6 +129,9 @@ def plan_restore(runtime: Runtime, path: Path, options: RestoreOptions) -> Resto
     # Unlike a sort, the merge keeps the order of each log's lines if its clock has stepped back.
     logs = (read_lost_changes(item, lost_keys, is_recent) for item in log_paths)
     possible_changes = list(heapq.merge(*logs, key=lambda change: change.time_s))
+    heads = list_statements([values, *(change.puts for change in possible_changes)])
+    digests = {digest for head in heads for digest in head.revoked_chunks}
+    values |= encode_chunks({digest: chunks[digest] for digest in digests.intersection(chunks)})
     changes, unconfirmed_actions = select_changes(possible_changes, committed_keys, values, actions.values())
     _check_stop_time(
         options, [change for change in changes if not lost_keys.isdisjoint(change.puts)], runtime.get_wall_time_s()

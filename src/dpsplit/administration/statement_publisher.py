@@ -15,6 +15,7 @@ from dpsplit.common.files import read_bounded_file, write_file_atomically
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.configuration.endpoints import Endpoint, get_partition
 from dpsplit.protocol.fleet_statement import (
+    DIGEST_BYTES,
     GET_STATEMENT,
     MAX_BODY_BYTES,
     MAX_REVOKED_CREDENTIAL_COUNT,
@@ -24,7 +25,6 @@ from dpsplit.protocol.fleet_statement import (
     SignedFleetStatement,
     StatementRequest,
     compute_max_number,
-    encode_device_keys,
     sign_fleet_statement,
 )
 from dpsplit.protocol.groups import GroupTable
@@ -119,9 +119,12 @@ async def read_stored_statement(runtime: Runtime, store: Store, *, accepts_unver
     """Return the store's statement, which `runtime.fleet` adopts if it is genuine and higher."""
     entries = await store.scan_prefix(statement_records.POLICY_PREFIX)
     header, signed = entries.get(statement_records.HEADER_KEY), None
+    values = {key: entry.value for key, entry in entries.items()}
     try:
-        if signed := statement_records.decode_statement({key: entry.value for key, entry in entries.items()}):
+        if signed := await statement_records.read_whole_statement(store, values, runtime.fleet.chunks):
             await runtime.fleet.adopt_statement(signed, admits_unsigned=True)
+    except UnavailableError:
+        raise
     except DpsplitError as error:
         if runtime.fleet.statement.number and not await _has_store_adopted_later_statement(runtime):
             _logger.warning("the store's fleet statement is ignored: %s", error)
@@ -211,16 +214,16 @@ def sign_successor(
             f"{own_number}, and a statement needs at least {credential_number - 1}; install its current "
             "bundle, or run `dpsplit enroll renew`, then repeat this command"
         )
-    device_keys = fleet.revoked_device_keys.union(change.revoked_device_keys)
+    revoked_devices = fleet.append_device_keys(change.revoked_device_keys)
+    device_key_count = len(revoked_devices) // DIGEST_BYTES
     credential_keys = fleet.revoked_credential_keys.union(change.revoked_credential_keys)
-    if len(device_keys) > MAX_REVOKED_DEVICE_COUNT or len(credential_keys) > MAX_REVOKED_CREDENTIAL_COUNT:
+    if device_key_count > MAX_REVOKED_DEVICE_COUNT or len(credential_keys) > MAX_REVOKED_CREDENTIAL_COUNT:
         raise InvalidInputError(
             f"at most {MAX_REVOKED_DEVICE_COUNT:,} keys of devices and {MAX_REVOKED_CREDENTIAL_COUNT:,} of other roles "
-            f"can be revoked, got {len(device_keys):,} and {len(credential_keys):,}"
+            f"can be revoked, got {device_key_count:,} and {len(credential_keys):,}"
         )
     servers = change.servers or previous.servers or list_configured_addresses(runtime.configuration)
     earlier_servers = dict.fromkeys(previous.retired_servers + previous.servers + change.retired_servers)
-    revoked_devices = encode_device_keys(device_keys)
     groups = change.change_groups(fleet.groups)
     device_view = replace(
         previous,

@@ -25,14 +25,25 @@ from dpsplit.protocol.method import Method
 from dpsplit.protocol.partitions import ALL_CAMERAS, Partition
 
 MAX_REVOKED_CREDENTIAL_COUNT = 1000  # every device and every trust file holds this list
-MAX_REVOKED_DEVICE_COUNT = 200_000  # the whole statement must fit into one store transaction
+MAX_REVOKED_DEVICE_COUNT = 2**22  # ten for each of 400,000 cameras; each takes 130 bytes of every server's memory
 MAX_BODY_BYTES = 2**19
-_DIGEST_BYTES = 32
-MAX_STATEMENT_BYTES = MAX_BODY_BYTES + MAX_REVOKED_DEVICE_COUNT * _DIGEST_BYTES + MAX_TABLE_BYTES + 2**13
+DIGEST_BYTES = 32
+CHUNK_BYTES = 2**16  # see statement_chunks.py
+MAX_CALL_CHUNK_COUNT = 16
+MAX_CHUNK_COUNT = (MAX_REVOKED_DEVICE_COUNT * DIGEST_BYTES + MAX_TABLE_BYTES) // CHUNK_BYTES
+_MAX_DIGESTS_BYTES = MAX_CHUNK_COUNT * (DIGEST_BYTES + 2)
+_MAX_HEAD_BYTES = MAX_BODY_BYTES + 2 * CHUNK_BYTES + _MAX_DIGESTS_BYTES + 2**13
+_MAX_CHUNKS_BYTES = MAX_CALL_CHUNK_COUNT * (CHUNK_BYTES + 8)
+MAX_STATEMENT_BYTES = _MAX_HEAD_BYTES + MAX_CHUNK_COUNT * CHUNK_BYTES
 _NUMBERS_PER_CERTIFIED_S = 2**28
 _SIGNATURE_PREFIX = b"dpsplit/1/FleetStatement/"
 _ECDSA = ec.ECDSA(hashes.SHA256())
 CERTIFICATE_ERRORS = (ValueError, KeyError, TypeError, UnsupportedAlgorithm, x509.InvalidVersion)
+
+_DigestList = Annotated[list[Digest], Meta(max_length=MAX_CALL_CHUNK_COUNT)]
+_ChunkList = Annotated[
+    list[Annotated[bytes, Meta(min_length=CHUNK_BYTES, max_length=CHUNK_BYTES)]], Meta(max_length=MAX_CALL_CHUNK_COUNT)
+]
 
 
 class ServerAddress(Struct, frozen=True, array_like=True):
@@ -78,15 +89,21 @@ class SignedFleetStatement(Struct, frozen=True):
     body: Annotated[bytes, Meta(max_length=MAX_BODY_BYTES)]
     certificate: Annotated[bytes, Meta(max_length=4096)] = b""  # the signing operator's, in DER
     signature: Annotated[bytes, Meta(max_length=128)] = b""
-    revoked_devices: bytes = b""  # concatenated key digests, which a device's copy omits
+    revoked_devices: bytes = b""  # key digests in the order of their revocation, which a device's copy omits
     groups: bytes = b""  # a result of `groups.encode_table`, which a device's copy omits too
+    # Only in a head: the digests of the chunks that precede `revoked_devices`, and of those that precede `groups`.
+    revoked_chunks: tuple[Digest, ...] = ()
+    group_chunks: tuple[Digest, ...] = ()
+
+    def __post_init__(self) -> None:
+        if len(self.revoked_chunks) + len(self.group_chunks) > MAX_CHUNK_COUNT:
+            raise ValueError(f"a fleet statement has at most {MAX_CHUNK_COUNT} chunks")
 
     def decode_body(self) -> FleetStatement:
         return _decode_body(self.body)
 
     def decode_device_keys(self) -> frozenset[bytes]:
-        data = self.revoked_devices
-        return frozenset(data[start : start + _DIGEST_BYTES] for start in range(0, len(data), _DIGEST_BYTES))
+        return decode_device_keys(self.revoked_devices)
 
 
 class StatementRequest(Struct, frozen=True):
@@ -96,11 +113,20 @@ class StatementRequest(Struct, frozen=True):
 class StatementResponse(Struct, frozen=True):
     number: Count
     is_current: bool  # since its start, the server has read the store or heard from a server that is current
-    signed: SignedFleetStatement | None  # if `number` is at least the request's `min_number`
+    signed: SignedFleetStatement | None  # the head, if `number` is at least the request's `min_number`
+
+
+class PushChunksRequest(Struct, frozen=True):
+    head: SignedFleetStatement
+    chunks: _ChunkList
+
+
+def decode_device_keys(content: bytes) -> frozenset[bytes]:
+    return frozenset(content[start : start + DIGEST_BYTES] for start in range(0, len(content), DIGEST_BYTES))
 
 
 def encode_device_keys(key_digests: Collection[bytes]) -> bytes:
-    return b"".join(sorted(key for key in key_digests if len(key) == _DIGEST_BYTES))
+    return b"".join(sorted(key for key in key_digests if len(key) == DIGEST_BYTES))
 
 
 def sign_fleet_statement(
@@ -157,25 +183,45 @@ def _decode_body(body: bytes) -> FleetStatement:
     return decode_message(body, FleetStatement)
 
 
-# Every server answers both. They ignore revocations, because no relay can alter a statement.
+# Every server answers these. They ignore revocations, because no relay can alter a statement.
 GET_STATEMENT = Method(
     "get_statement",
     StatementRequest,
     StatementResponse,
     list(Role),
-    max_response_bytes=MAX_STATEMENT_BYTES,
+    max_response_bytes=_MAX_HEAD_BYTES,
     allows_revoked_peer=True,
 )
 # A device polls with this. The response holds no statement, so it fits into a datagram.
 GET_STATEMENT_NUMBER = Method(
     "get_statement_number", Empty, StatementResponse, [Role.DEVICE], uses_datagrams=True, allows_revoked_peer=True
 )
+# The response omits the chunks that the server's statement lacks.
+GET_CHUNKS = Method(
+    "get_statement_chunks",
+    _DigestList,
+    _ChunkList,
+    set(Role) - {Role.DEVICE},
+    max_response_bytes=_MAX_CHUNKS_BYTES,
+    allows_revoked_peer=True,
+)
+# The response has the digests of the chunks that the server still lacks.
+PUSH_CHUNKS = Method(
+    "push_statement_chunks",
+    PushChunksRequest,
+    list[Digest],
+    set(Role) - {Role.DEVICE, Role.MONITOR},
+    max_request_bytes=_MAX_HEAD_BYTES + _MAX_CHUNKS_BYTES,
+    max_response_bytes=_MAX_DIGESTS_BYTES + 8,
+    allows_revoked_peer=True,
+)
+# It takes a head, and raises NotFoundError if the server lacks any of its chunks.
 PUSH_STATEMENT = Method(
     "push_statement",
     SignedFleetStatement,
     Count,
     set(Role) - {Role.DEVICE, Role.MONITOR},
-    max_request_bytes=MAX_STATEMENT_BYTES,
+    max_request_bytes=_MAX_HEAD_BYTES,
     allows_revoked_peer=True,
 )
 # A device shows its edge a statement that it has from another server. Its copy lacks the revoked devices.

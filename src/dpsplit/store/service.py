@@ -17,7 +17,7 @@ from dpsplit.store.client import StoreClient
 from dpsplit.store.interface import ABSENT_REVISION, COMPLETE_KEY, MIN_VERSION_KEY, ROLLBACK_KEY, Entry, Transaction
 from dpsplit.store.records import decode_record
 from dpsplit.store.rollback import UPTIME_KEY, Uptime, Witness, describe_rollback, record_heartbeat
-from dpsplit.store.statement_records import HEADER_KEY, POLICY_PREFIX, decode_statement
+from dpsplit.store.statement_records import HEADER_KEY, POLICY_PREFIX, read_whole_statement
 from dpsplit.transport.rpc_server import Handlers
 from dpsplit.transport.runtime import Runtime
 from dpsplit.transport.statement_relay import serve_statement
@@ -34,6 +34,7 @@ class StoreService:
     def __init__(self, backend: Backend, runtime: Runtime, witnesses: Sequence[Witness] = ()) -> None:
         self._backend = backend
         self._statement_revision: int | None = None
+        self._statement_lock = asyncio.Lock()  # concurrent requests would each read every chunk
         self._runtime = runtime
         self._witnesses = witnesses
         self._restore_version = 0
@@ -107,7 +108,8 @@ class StoreService:
                 [COMPLETE_KEY, ROLLBACK_KEY, MIN_VERSION_KEY, HEADER_KEY]
             )
             if completion:
-                await self._load_statement(header.revision if header else ABSENT_REVISION, is_current=not rollback)
+                async with self._statement_lock:
+                    await self._load_statement(header.revision if header else ABSENT_REVISION, is_current=not rollback)
             else:
                 self._statement_revision = None
             if change_count == self._state_change_count:
@@ -119,13 +121,16 @@ class StoreService:
     async def _load_statement(self, revision: int, *, is_current: bool) -> None:
         fleet = self._runtime.fleet
         if revision != self._statement_revision:
-            entries = await StoreClient(self._backend, Role.OPERATOR).scan_prefix(POLICY_PREFIX)
+            store = StoreClient(self._backend, Role.OPERATOR)
+            values = {key: entry.value for key, entry in (await store.scan_prefix(POLICY_PREFIX)).items()}
             self._unsigned_revocations = ()
             try:
-                if signed := decode_statement({key: entry.value for key, entry in entries.items()}):
-                    if HEADER_KEY not in entries:
+                if signed := await read_whole_statement(store, values, fleet.chunks):
+                    if HEADER_KEY not in values:
                         self._unsigned_revocations = signed.decode_body().revoked_credential_keys
                     await fleet.adopt_statement(signed, admits_unsigned=True)
+            except UnavailableError:
+                raise
             except DpsplitError as error:
                 _logger.error("the stored fleet statement is ignored: %s", error)
             self._statement_revision = revision

@@ -5,7 +5,7 @@ import contextlib
 import hashlib
 import logging
 import threading
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 
 from msgspec import Struct
@@ -17,16 +17,21 @@ from dpsplit.configuration.deployment import Configuration
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.fleet_statement import (
+    DIGEST_BYTES,
+    MAX_CHUNK_COUNT,
     MAX_REVOKED_CREDENTIAL_COUNT,
     MAX_REVOKED_DEVICE_COUNT,
     MAX_STATEMENT_BYTES,
     FleetStatement,
     SignedFleetStatement,
     compute_max_number,
+    decode_device_keys,
+    encode_device_keys,
     verify_signer,
 )
 from dpsplit.protocol.groups import GroupTable
 from dpsplit.protocol.identity import Identity, Role
+from dpsplit.protocol.statement_chunks import Chunks, index_chunks, join_statement, list_missing_chunks, split_statement
 from dpsplit.transport.credentials import Credentials
 
 STATEMENT_FILE_NAME = "fleet-statement.msgpack"
@@ -57,9 +62,13 @@ class FleetState:
         self._endpoints: dict[Role, list[Endpoint]] = {}
         self.returned_members: frozenset[str] = frozenset()  # of the store, whose configured address stays in use
         self.signed: SignedFleetStatement | None = None
+        self.head: SignedFleetStatement | None = None  # `signed` as it travels
+        self._own_chunks: Chunks = {}
+        self._pending_chunks: dict[bytes, bytes] = {}  # of later statements
+        self.download_lock = asyncio.Lock()  # so that concurrent polls fetch different chunks
         self.statement = FleetStatement()
         self.revoked_credential_keys = self._trusted_revocations = credentials.trust.revoked_key_digests
-        self.revoked_device_keys: frozenset[bytes] = frozenset()  # empty on a device
+        self.revoked_device_keys: set[bytes] = set()  # empty on a device
         self.groups = GroupTable()  # empty on a device
         self.current = asyncio.Event()  # set once the store, or a server that is current, has replied
         self.source_error = "no answer yet"  # why the latest poll of the role nearer to the store failed, or ""
@@ -79,6 +88,10 @@ class FleetState:
     @property
     def min_new_number(self) -> int:
         return self.statement.number + 1 if self.signed else 0
+
+    @property
+    def chunks(self) -> Chunks:
+        return {**self._own_chunks, **self._pending_chunks}
 
     def is_revoked(self, identity: Identity) -> bool:
         keys = self.revoked_device_keys if identity.role is Role.DEVICE else self.revoked_credential_keys
@@ -126,18 +139,43 @@ class FleetState:
         self.returned_members = frozenset(names)
         self._update_endpoints()
 
+    def add_chunks(
+        self, head: SignedFleetStatement, chunks: Iterable[bytes], *, admits_unsigned: bool = False
+    ) -> list[bytes]:
+        """Keep `chunks` for the adoption of `head`, and return the digests of those that it still needs.
+
+        Raise a DpsplitError if `head` is higher, needs chunks, and is not genuine.
+        """
+        if head.decode_body().number < self.min_new_number or not list_missing_chunks(head, self.chunks):
+            return []
+        self._verify_statement(head, admits_unsigned=admits_unsigned)
+        if len(self._pending_chunks) > MAX_CHUNK_COUNT:  # a relay can attach any digests to a genuine statement
+            self._pending_chunks.clear()
+        self._pending_chunks |= index_chunks(chunks)
+        return list_missing_chunks(head, self.chunks)
+
+    def append_device_keys(self, key_digests: Collection[bytes]) -> bytes:
+        """Return the `revoked_devices` of a successor that revokes `key_digests` too."""
+        content = self.signed.revoked_devices if self.signed else b""
+        content = content[: len(content) - len(content) % DIGEST_BYTES]
+        new_keys = set(key_digests) - self.revoked_device_keys
+        if self._omitted.device_keys:
+            new_keys |= set(self._omitted.device_keys) - decode_device_keys(content)
+        return content + encode_device_keys(new_keys)
+
     async def adopt_statement(self, signed: SignedFleetStatement, *, admits_unsigned: bool = False) -> None:
         """Apply and save `signed` if its number is higher. Raise a DpsplitError if it is higher but not genuine.
 
-        The unsigned records of an earlier release count as number 0, and the first signed statement replaces them.
+        A head needs its chunks from `add_chunks`. The unsigned records of an earlier release count as number 0, and
+        the first signed statement replaces them.
         """
         if signed.decode_body().number < self.min_new_number:
             return
-        statement = self._decode_statement(signed)
-        if statement.number or not admits_unsigned or statement.servers or statement.retired_servers:
-            self.verify_signature(signed)
-        self._apply_statement(signed, statement)
-        if statement.number and not await wait_with_timeout(asyncio.to_thread(self._save_statement), _SAVE_TIMEOUT_S):
+        self._verify_statement(signed, admits_unsigned=admits_unsigned)
+        self.assume_statement(signed)
+        if self.statement.number and not await wait_with_timeout(
+            asyncio.to_thread(self._save_statement), _SAVE_TIMEOUT_S
+        ):
             _logger.warning("the fleet statement applies, but is not saved after %g s", _SAVE_TIMEOUT_S)
 
     def verify_signature(self, signed: SignedFleetStatement) -> None:
@@ -150,37 +188,62 @@ class FleetState:
 
     def assume_statement(self, signed: SignedFleetStatement) -> None:
         """Apply `signed` without verifying or saving it, so that an operator can sign its content again."""
-        self._apply_statement(signed, self._decode_statement(signed))
+        signed = join_statement(signed, self.chunks)
+        statement = self._check_deployment(signed)
+        self._check_lists(signed, statement)
+        self._apply_statement(signed, statement)
 
-    def _decode_statement(self, signed: SignedFleetStatement) -> FleetStatement:
+    def _verify_statement(self, signed: SignedFleetStatement, *, admits_unsigned: bool) -> None:
+        statement = self._check_deployment(signed)
+        if statement.number or not admits_unsigned or statement.servers or statement.retired_servers:
+            self.verify_signature(signed)
+
+    def _check_deployment(self, signed: SignedFleetStatement) -> FleetStatement:
         statement = signed.decode_body()
         if statement.number and statement.deployment_id != self._credentials.trust.deployment_id:
             raise InvalidInputError("the fleet statement is of another deployment")
+        return statement
+
+    def _check_lists(self, signed: SignedFleetStatement, statement: FleetStatement) -> None:
         is_complete = hashlib.sha256(signed.revoked_devices).digest() == statement.revoked_devices_digest
         if not is_complete and self._credentials.identity.role is not Role.DEVICE:
             raise InvalidInputError("the list of revoked devices does not match the fleet statement")
         has_own_groups = hashlib.sha256(signed.groups).digest() == statement.groups_digest
         if not has_own_groups and (signed.groups or self._credentials.identity.role is not Role.DEVICE):
             raise InvalidInputError("the table of groups does not match the fleet statement")
-        return statement
 
     def _apply_statement(self, signed: SignedFleetStatement, statement: FleetStatement) -> None:
-        credential_keys, device_keys = frozenset(statement.revoked_credential_keys), signed.decode_device_keys()
+        credential_keys = frozenset(statement.revoked_credential_keys)
         omitted = self._omitted
+        omitted_device_keys = self._add_device_keys(signed.revoked_devices)
         if self.statement.number:  # a store may have invented unsigned records
             new_credential_keys = set(self.statement.revoked_credential_keys) - credential_keys
             self._omitted = omitted = _OmittedRevocations(
                 _append_keys(omitted.credential_keys, new_credential_keys, MAX_REVOKED_CREDENTIAL_COUNT),
-                _append_keys(omitted.device_keys, self.revoked_device_keys - device_keys, MAX_REVOKED_DEVICE_COUNT),
+                _append_keys(omitted.device_keys, omitted_device_keys, MAX_REVOKED_DEVICE_COUNT),
             )
         if signed.groups != self.groups.content:
             self.groups = GroupTable(signed.groups)
         self.signed, self.statement = signed, statement
+        self.head, self._own_chunks = split_statement(signed)
+        self._pending_chunks.clear()
         self.revoked_credential_keys = self._trusted_revocations.union(credential_keys, omitted.credential_keys)
-        self.revoked_device_keys = device_keys.union(omitted.device_keys) if omitted.device_keys else device_keys
+        self.revoked_device_keys.update(omitted.device_keys)
         self._update_endpoints()
         for listener in self._listeners:
             listener()
+
+    def _add_device_keys(self, content: bytes) -> Collection[bytes]:
+        """Revoke the keys of a new statement's list, and return the revoked keys that it omits."""
+        earlier_content = self.signed.revoked_devices if self.signed else b""
+        if content.startswith(earlier_content) and not len(earlier_content) % DIGEST_BYTES:
+            self.revoked_device_keys |= decode_device_keys(content[len(earlier_content) :])
+            return ()
+        if not self.statement.number:  # a store may have invented unsigned records
+            self.revoked_device_keys.clear()
+        keys = decode_device_keys(content)
+        self.revoked_device_keys |= keys
+        return self.revoked_device_keys - keys
 
     def _update_endpoints(self) -> None:
         for role, endpoints in self._endpoints.items():
@@ -196,7 +259,7 @@ class FleetState:
     def _load_statement(self) -> None:
         """The signature is not verified again: the revocations must outlast a rotation of the authority."""
         with _ignore_unreadable_file(self._omissions_path):
-            content = read_bounded_file(self._omissions_path, MAX_STATEMENT_BYTES)
+            content = read_bounded_file(self._omissions_path, 2 * MAX_STATEMENT_BYTES)
             self._omitted = decode_message(content, _OmittedRevocations)
         with _ignore_unreadable_file(self._path):
             content = read_bounded_file(self._path, MAX_STATEMENT_BYTES)

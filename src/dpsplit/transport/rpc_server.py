@@ -26,7 +26,13 @@ from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.common.version import get_software_version
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.datagrams import PROTOCOL_VERSION
-from dpsplit.protocol.fleet_statement import GET_STATEMENT, GET_STATEMENT_NUMBER, PUSH_STATEMENT
+from dpsplit.protocol.fleet_statement import (
+    GET_CHUNKS,
+    GET_STATEMENT,
+    GET_STATEMENT_NUMBER,
+    PUSH_CHUNKS,
+    PUSH_STATEMENT,
+)
 from dpsplit.protocol.health_messages import GET_HEALTH, HEALTH_CHECK_TIMEOUT_S, LIST_OUTDATED_DEVICES, ServerHealth
 from dpsplit.protocol.identity import Identity, Role, read_identity
 from dpsplit.protocol.messages import Empty
@@ -116,6 +122,8 @@ class _Server:
             LIST_OUTDATED_DEVICES: self._list_outdated_devices,
             GET_STATEMENT: functools.partial(statement_relay.serve_statement, runtime.fleet),
             GET_STATEMENT_NUMBER: functools.partial(statement_relay.serve_statement_number, runtime.fleet),
+            GET_CHUNKS: functools.partial(statement_relay.serve_chunks, runtime.fleet),
+            PUSH_CHUNKS: functools.partial(statement_relay.accept_chunks, runtime.fleet),
             PUSH_STATEMENT: functools.partial(statement_relay.accept_statement, runtime.fleet),
             **handlers,
         }

@@ -2,20 +2,25 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import random
 from collections.abc import Callable, Iterable, Sequence
 
 from msgspec.structs import replace
 
-from dpsplit.common.errors import ConflictError, DpsplitError, UnavailableError
+from dpsplit.common.errors import ConflictError, DpsplitError, NotFoundError, UnavailableError
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol.fleet_statement import (
+    GET_CHUNKS,
     GET_STATEMENT,
     GET_STATEMENT_NUMBER,
+    MAX_CALL_CHUNK_COUNT,
+    PUSH_CHUNKS,
     PUSH_STATEMENT,
     REPORT_STATEMENT,
+    PushChunksRequest,
     SignedFleetStatement,
     StatementRequest,
     StatementResponse,
@@ -49,14 +54,24 @@ _logger = logging.getLogger(__name__)
 
 
 async def serve_statement(fleet: FleetState, caller: Identity, request: StatementRequest) -> StatementResponse:
-    signed = fleet.signed if fleet.statement.number >= request.min_number else None
+    signed = fleet.head if fleet.statement.number >= request.min_number else None
     if signed and caller.role is Role.DEVICE:
-        signed = replace(signed, revoked_devices=b"", groups=b"")
+        signed = replace(signed, revoked_devices=b"", groups=b"", revoked_chunks=(), group_chunks=())
     return StatementResponse(fleet.statement.number, fleet.current.is_set(), signed)
 
 
 async def serve_statement_number(fleet: FleetState, caller: Identity, request: Empty) -> StatementResponse:
     return StatementResponse(fleet.statement.number, fleet.current.is_set(), None)
+
+
+async def serve_chunks(fleet: FleetState, caller: Identity, digests: list[bytes]) -> list[bytes]:
+    chunks = fleet.chunks
+    return [bytes(chunks[digest]) for digest in digests if digest in chunks]
+
+
+async def accept_chunks(fleet: FleetState, caller: Identity, request: PushChunksRequest) -> list[bytes]:
+    await fleet.wait_until_current()
+    return fleet.add_chunks(request.head, request.chunks)
 
 
 async def accept_statement(fleet: FleetState, caller: Identity, signed: SignedFleetStatement) -> int:
@@ -86,10 +101,26 @@ async def fetch_statement(runtime: Runtime, endpoint: Endpoint, *, timeout_s: fl
         is_source = endpoint.role is _SOURCE_ROLES.get(runtime.role)
         if response.signed and (response.number or runtime.role in _SOURCE_ROLES):
             admits_unsigned = is_source and not runtime.credentials.trust.number
+            if runtime.role is not Role.DEVICE:
+                await _fetch_chunks(runtime, endpoint, response.signed, admits_unsigned=admits_unsigned)
             await fleet.adopt_statement(response.signed, admits_unsigned=admits_unsigned)
     if not response.is_current or response.number > fleet.statement.number or (server and fleet.is_revoked(server)):
         raise UnavailableError(f"{endpoint.role} {endpoint.name} is revoked, or has no current fleet statement")
     return response.number
+
+
+async def _fetch_chunks(
+    runtime: Runtime, endpoint: Endpoint, head: SignedFleetStatement, *, admits_unsigned: bool
+) -> None:
+    """Fetch what `head` needs. The last call takes no lock, so a slow server cannot delay a small change."""
+    add_chunks = functools.partial(runtime.fleet.add_chunks, head, admits_unsigned=admits_unsigned)
+    while missing_digests := add_chunks(()):
+        is_last_call = len(missing_digests) <= MAX_CALL_CHUNK_COUNT
+        async with contextlib.nullcontext() if is_last_call else runtime.fleet.download_lock:
+            if digests := add_chunks(())[:MAX_CALL_CHUNK_COUNT]:
+                chunks = await runtime.client.call_method(endpoint, GET_CHUNKS, digests, timeout_s=_TRANSFER_TIMEOUT_S)
+                if not set(digests).isdisjoint(add_chunks(chunks)):
+                    raise UnavailableError(f"{endpoint.role} {endpoint.name} lacks chunks of its fleet statement")
 
 
 async def poll_servers(
@@ -156,12 +187,25 @@ async def _list_answering_names(runtime: Runtime, endpoints: Sequence[Endpoint])
 
 async def push_statement(runtime: Runtime, endpoints: Iterable[Endpoint]) -> list[Endpoint]:
     """Send this process's statement to `endpoints`, and return those that have not confirmed it."""
-    signed, number, pending = runtime.fleet.signed, runtime.fleet.statement.number, dict.fromkeys(endpoints)
-    assert signed is not None
+    head, number, pending = runtime.fleet.head, runtime.fleet.statement.number, dict.fromkeys(endpoints)
+    chunks = runtime.fleet.chunks
+    call_method = functools.partial(runtime.client.call_method, timeout_s=_PUSH_TIMEOUT_S)
+    assert head is not None
+
+    async def push_head(endpoint: Endpoint) -> int:
+        with contextlib.suppress(NotFoundError):
+            return await call_method(endpoint, PUSH_STATEMENT, head)
+        missing_digests = await call_method(endpoint, PUSH_CHUNKS, PushChunksRequest(head, []))
+        digests = list(chunks.keys() & missing_digests)
+        for start in range(0, len(digests), MAX_CALL_CHUNK_COUNT):
+            batch = [bytes(chunks[digest]) for digest in digests[start : start + MAX_CALL_CHUNK_COUNT]]
+            if not await call_method(endpoint, PUSH_CHUNKS, PushChunksRequest(head, batch)):
+                break
+        return await call_method(endpoint, PUSH_STATEMENT, head)
 
     async def push_to_server(endpoint: Endpoint) -> None:
         with contextlib.suppress(DpsplitError):
-            if await runtime.client.call_method(endpoint, PUSH_STATEMENT, signed, timeout_s=_PUSH_TIMEOUT_S) >= number:
+            if await push_head(endpoint) >= number:
                 del pending[endpoint]
 
     await asyncio.gather(*map(push_to_server, list(pending)))
