@@ -51,7 +51,7 @@ class Budget(FlatObject):
     _earlier_frame_count: int  # of this run, before the open incarnation
     planned_frame_count: int
     _lease_ends_at_boot_s: float
-    _suspended_s: float  # as of `measure_suspension`
+    suspended_s: float  # as of `measure_suspension`
 
     def __init__(self, limits: SpendingLimits, *, fps: float, is_recorded: bool) -> None:
         self.set_limits(limits)
@@ -109,10 +109,10 @@ class Budget(FlatObject):
 
     def measure_suspension(self) -> None:
         """Call this before `has_lease`."""
-        self._suspended_s = self.get_suspended_s()
+        self.suspended_s = self.get_suspended_s()
 
     def has_lease(self, now_s: float) -> bool:
-        return now_s < self._lease_ends_at_boot_s - self._suspended_s
+        return now_s < self._lease_ends_at_boot_s - self.suspended_s
 
     def is_frame_reserved(self, frame_index: int) -> bool:
         return not self._is_recorded or self.first_frame_index <= frame_index < self._frame_limit

@@ -19,6 +19,7 @@ from dpsplit.device.account_link import AccountLink
 from dpsplit.device.edge_link import EdgeLink
 from dpsplit.device.frames import Camera, Reason
 from dpsplit.device.models import HeldModel, ModelUpdater
+from dpsplit.device.replay_link import ReplayLink
 from dpsplit.device.state_machine import DeviceStateMachine
 from dpsplit.device.trainer import Trainer
 from dpsplit.privacy.guarantees import compute_limits
@@ -106,6 +107,9 @@ class Driver:
             on_session=lambda: self.trainer.observe_edge_change(),
             request_grant=lambda: self._account.request_reservation(),
         )
+        self._replay = ReplayLink(
+            runtime, self.machine, get_edge=lambda: self._link.edge, get_camera=lambda: self._link.camera
+        )
         self._account = AccountLink(
             runtime,
             camera,
@@ -159,6 +163,7 @@ class Driver:
                         self._maintain_session(minimum_version),
                         self.models.follow_versions(minimum_version),
                         self.trainer.join_rounds(),
+                        self._replay.replay_gaps(),
                     )
                 except FencedError as error:
                     _logger.warning("%s", error)
@@ -203,6 +208,8 @@ class Driver:
                 self._account.request_reservation()
             elif type(action) is transitions.FollowAnnouncement:
                 self._follow_announcement(action)
+            elif type(action) is transitions.ReplayGap:
+                self._replay.report_gap()
             else:
                 self._link.perform_command(action)
 

@@ -1,5 +1,7 @@
 """The events that a device reports to an observer. Some hold clean values, so an observer keeps them on the device."""
 
+from typing import Any
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -10,7 +12,7 @@ from dpsplit.protocol.messages import RoundParameters
 
 
 class CostChosen(Event, frozen=True):
-    arguments: dict[str, int]  # of `NoiseController.choose_cost`
+    arguments: dict[str, Any]  # of `NoiseController.choose_cost`
     cost: int
 
 

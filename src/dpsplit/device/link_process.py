@@ -23,6 +23,7 @@ from dpsplit.common.tasks import run_concurrently, wait_with_timeout
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.device import link_messages
 from dpsplit.device.frames import Camera
+from dpsplit.device.grant_advance import advance_grant
 from dpsplit.device.jitter_selector import MAX_WAKE_DELAY_S, JitterSelector
 from dpsplit.device.models import HeldModel
 from dpsplit.device.priority import LINK_PRIORITY, THREAD_SWITCH_INTERVAL_S, request_real_time_priority
@@ -229,6 +230,14 @@ class _LinkProcess:
         tasks = [asyncio.create_task(run_driver()), asyncio.create_task(report_online_state())]
         if feed:
             tasks.append(asyncio.create_task(feed.run(send_message)))
+        if runner.is_live_stream:
+            advance = advance_grant(
+                runner.driver.machine.budget,
+                runtime.data_directory,
+                is_served=lambda: runner.last_served_release is not None,
+                request_reservation=runner.driver.request_reservation,
+            )
+            tasks.append(asyncio.create_task(advance))
         failure = None
         try:
             await run_concurrently(run_slots(), *(asyncio.wait_for(task, None) for task in tasks))

@@ -13,6 +13,7 @@ from dpsplit.device.edge_trial import Request, State, Trial
 from dpsplit.device.move_policy import MIN_SILENCE_S, MovePolicy
 from dpsplit.device.overload_backoff import OverloadBackoff
 from dpsplit.device.pending_slot import PendingSlot
+from dpsplit.device.release_log import ReleaseLog
 from dpsplit.device.transitions import (
     Action,
     CloseSession,
@@ -70,8 +71,9 @@ class SessionPair(FlatObject):
     _check_at_s: float
     timer_s: float  # when `run_timers` is next due
 
-    def __init__(self, budget: Budget, actions: list[Action]) -> None:
+    def __init__(self, budget: Budget, log: ReleaseLog, actions: list[Action]) -> None:
         self._budget = budget
+        self._log = log
         self._actions = actions
         self.policy = MovePolicy(actions, rank=random.random())
         self._trial: Trial | None = None  # the policy's
@@ -191,6 +193,8 @@ class SessionPair(FlatObject):
             self._actions.append(ReportStatement(header.statement_number))
         if session is self.primary:
             self.is_stopped = header.status == _STOPPED_STATUS
+            if self.is_stopped:
+                self._log.discard_releases()
             if self._is_new_announcement(header):
                 self._latest_version = header.latest_version
                 self._invited_round = header.invited_round
@@ -233,6 +237,8 @@ class SessionPair(FlatObject):
             return is_served
         (self.pending if slot in self.pending else self.overdue).remove(slot)
         slot.owner.score_reply(slot, header, now_s)
+        if is_served:
+            self._log.mark_served(slot.sequence)
         return is_served or slot.hedge is None
 
     def run_timers(self, now_s: float) -> None:

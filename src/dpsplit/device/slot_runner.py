@@ -99,6 +99,10 @@ class SlotRunner:
         self.last_served_release: tuple[int, int] | None = None  # the incarnation and the sequence
 
     @property
+    def is_live_stream(self) -> bool:
+        return isinstance(self._schedule, LiveSlots)
+
+    @property
     def has_periodic_slots(self) -> bool:
         """If False, the owner must poll for messages, since one may start a slot."""
         return self.timer_s < math.inf and not isinstance(self._schedule, CallSlots)

@@ -1,8 +1,9 @@
 """One camera's frame logic, without I/O: an input and the time go in, and actions come out.
 
-Each `SlotDue` is charged, noised and queued in one step, and later gives one `DeliverResult`. Pixels enter only as the
-return value of `SlotDue.get_cells`, which reaches the mechanism and nothing else. Whether that value is None changes
-only the payload: every header, size, cost, outcome and transmission time is the same.
+Each `SlotDue` is charged, noised and queued in one step, and later gives one `DeliverResult`. Without a session, its
+release enters only the `ReleaseLog`, for as long as that has room. Pixels enter only as the return value of
+`SlotDue.get_cells`, which reaches the mechanism and nothing else. Whether that value is None changes only the payload:
+every header, size, cost, outcome and transmission time is the same.
 
 The objects are flat (`flat_objects`), so a simulation can compile the steps of a healthy link, which append no action.
 """
@@ -10,7 +11,7 @@ The objects are flat (`flat_objects`), so a simulation can compile the steps of 
 import ctypes
 import math
 import random
-from typing import Annotated
+from typing import Annotated, Any
 
 from dpsplit.detector.replies import get_activity
 from dpsplit.device import transitions
@@ -19,6 +20,7 @@ from dpsplit.device.events import CostChosen, ReleaseCreated, ScoresObserved, St
 from dpsplit.device.frames import Reason
 from dpsplit.device.offload_queue import REPLY_TIMEOUT_S, OffloadQueue
 from dpsplit.device.pending_slot import PendingSlot
+from dpsplit.device.release_log import ReleaseLog
 from dpsplit.device.session_pair import SessionPair
 from dpsplit.device.transitions import DatagramReceived, SlotDue, TimerExpired
 from dpsplit.flat_objects import FlatObject, declare_fields
@@ -50,6 +52,7 @@ class DeviceStateMachine(FlatObject):
 
     budget: Budget
     sessions: SessionPair
+    log: ReleaseLog
     _bucket: TokenBucket
     controller: NoiseController
     _has_version: bool
@@ -72,13 +75,15 @@ class DeviceStateMachine(FlatObject):
     _max_cost: int
     _remaining_budget: int
     _remaining_frame_count: int
+    _is_unanswered: bool
 
     def __init__(
         self, model: transitions.ModelLoaded, limits: SpendingLimits, *, is_recorded: bool, now_s: float
     ) -> None:
         self._actions: list[transitions.Action] = []
         self.budget = Budget(limits, fps=limits.fps, is_recorded=is_recorded)
-        self.sessions = SessionPair(self.budget, self._actions)
+        self.log = ReleaseLog(fps=limits.fps, is_enabled=not is_recorded)
+        self.sessions = SessionPair(self.budget, self.log, self._actions)
         self.queue = OffloadQueue(self.sessions, self._actions)
         self.budget.get_unsent_cost = self.queue.compute_unsent_cost
         self._bucket = TokenBucket(limits)
@@ -141,6 +146,7 @@ class DeviceStateMachine(FlatObject):
 
     def _use_model(self, model: transitions.ModelLoaded) -> None:
         self.model = model
+        self.log.reserve_payloads(model.layout.max_payload_size_bytes)
         self._has_version = model.version is not None
         self._digest_prefix = get_digest_prefix(model.digest)
 
@@ -207,11 +213,12 @@ class DeviceStateMachine(FlatObject):
             return Reason.REPEATED_FRAME
         if is_grant_spent or not budget.is_frame_reserved(frame_index) or not budget.has_lease(self.now_s):
             return Reason.BUDGET_UNAVAILABLE
-        return None if self.sessions.primary else Reason.EDGE_UNREACHABLE
+        return None if self.sessions.primary or self.log.has_room else Reason.EDGE_UNREACHABLE
 
     def _end_incarnation(self) -> None:
         self._is_open = False
         self.budget.forfeit_grant()
+        self.log.discard_releases()
         self.queue.flush_slots()
 
     def _start_slot(self, due: SlotDue) -> None:
@@ -230,13 +237,20 @@ class DeviceStateMachine(FlatObject):
                 "max_cost": self._max_cost,
                 "remaining_budget": self._remaining_budget,
                 "remaining_frame_count": self._remaining_frame_count,
+                "is_unanswered": self._is_unanswered,
             }
             self._actions.append(CostChosen(arguments, slot.cost))
         if slot.reason is None:
             self._create_release(slot, due)
-        else:
+            if self.sessions.primary is None:  # only its replay will leave
+                slot.reason = Reason.EDGE_UNREACHABLE
+                slot.timer_s = math.inf
+        if slot.reason is not None:
             self._idle_reason = slot.reason
         self.queue.add_slot(slot, now_s)
+        if self.log.needs_alert:
+            self.log.start_alert()
+            self._actions.append(transitions.ReplayGap())
         if self.needs_reservation(slot):
             self._actions.append(transitions.ReserveBudget())
         if self.training_times_s and self.training_times_s[0] <= now_s:
@@ -253,6 +267,7 @@ class DeviceStateMachine(FlatObject):
         clean_cells = due.get_cells(sequence, slot.cost)
         release = create_release(clean_cells, cost=slot.cost, layout=model.layout)
         slot.release = release
+        self.log_release(slot, due, len(release.payload))[:] = memoryview(release.payload)
         self._actions.append(
             ReleaseCreated(
                 due.frame_index,
@@ -271,6 +286,11 @@ class DeviceStateMachine(FlatObject):
             self.controller.observe_status(statuses=statuses)
             self._actions.append(StatusObserved(statuses, sequence))
 
+    def log_release(self, slot: PendingSlot, due: SlotDue, size_bytes: int) -> Any:
+        """Return the array for the payload of a charged slot. The log's clock runs while the board is suspended."""
+        time_s = due.captured_at_s + self.budget.suspended_s
+        return self.log.add_release(slot, size_bytes, time_s, self.sessions.primary is not None)
+
     def is_release_certain(self, due: SlotDue) -> bool:
         """Return True only if `charge_slot` would charge a live source's slot. Calling it changes no later decision."""
         backoff = self.sessions.backoff
@@ -279,7 +299,7 @@ class DeviceStateMachine(FlatObject):
             and due.captured_at_s >= self._first_capture_s
             and due.timestamp_s >= self._timestamp_s
             and self.now_s <= due.send_at_s + MAX_SLOT_DELAY_S
-            and not self._is_recorded
+            and not (self._is_recorded or self.log.needs_alert)
             and self._find_obstacle(due.frame_index) is None
             and (backoff is None or backoff.has_recovered(self.now_s))
             and self._bucket.add_frame(due.timestamp_s) >= self.budget.min_cost
@@ -328,10 +348,12 @@ class DeviceStateMachine(FlatObject):
             return Reason.EDGE_OVERLOADED
         self._max_cost = min(max_cost, budget.unspent_grant)
         self._remaining_budget = budget.remaining_budget
+        self._is_unanswered = self.log.is_unanswered
         slot.cost = self.controller.choose_cost(
             max_cost=self._max_cost,
             remaining_budget=self._remaining_budget,
             remaining_frame_count=self._remaining_frame_count,
+            is_unanswered=self._is_unanswered,
         )
         return None if slot.cost else Reason.RATE_LIMITED
 

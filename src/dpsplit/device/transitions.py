@@ -145,6 +145,10 @@ class ReserveBudget(Command, frozen=True):
     pass
 
 
+class ReplayGap(Command, frozen=True):
+    """The `ReleaseLog` has a gap."""
+
+
 class FollowAnnouncement(Command, frozen=True):
     latest_version: int
     invited_round: int

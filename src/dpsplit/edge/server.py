@@ -18,6 +18,7 @@ from dpsplit.edge.metrics import EdgeCollector
 from dpsplit.edge.missed_statement import MissedStatement
 from dpsplit.edge.model_cache import ModelCache
 from dpsplit.edge.pinned_models import PinnedModels
+from dpsplit.edge.replay_service import ReplayService
 from dpsplit.edge.reporting.edge_feed import EdgeFeed
 from dpsplit.edge.worker_pool import WorkerPool
 from dpsplit.protocol import budget_messages, messages
@@ -26,7 +27,7 @@ from dpsplit.protocol.edge_messages import GET_EDGE_STATUS, MAX_LISTED_IDLE_COUN
 from dpsplit.protocol.fleet_statement import REPORT_STATEMENT
 from dpsplit.protocol.health_messages import Problem
 from dpsplit.protocol.identity import Identity, Role
-from dpsplit.protocol.signatures import verify_statement
+from dpsplit.protocol.signatures import Signed, verify_statement
 from dpsplit.protocol.timeliness import Outcome
 from dpsplit.transport.certificate_validity import OwnValidity
 from dpsplit.transport.rpc_server import Handlers, serve_methods
@@ -60,6 +61,12 @@ class _Edge:
             on_invitations=lambda: pool.set_invitations(self._federation.get_invited_round),
         )
         self._feed = EdgeFeed(runtime)
+        self._replay = ReplayService(
+            self._feed,
+            verify_grant=self._verify_grant,
+            find_model=pool.find_model,
+            is_stopped=self._is_stopped,
+        )
         self._models: ModelCache = self._federation.models
         self._pinned_models = PinnedModels(runtime, self._models, pool.load_pinned_models)
         self._balancer = Balancer(runtime, pool, self._models)
@@ -74,6 +81,7 @@ class _Edge:
             GET_EDGE_STATUS: self._get_status,
             **self._federation.handlers,
             **self._feed.handlers,
+            **self._replay.handlers,
             **self._balancer.handlers,
         }
         async with serve_methods(
@@ -85,6 +93,7 @@ class _Edge:
                 self._follow_policy(),
                 self._balance_when_ready(),
                 self._feed.run_forever(self._pool.exchange_feed),
+                self._replay.run_forever(),
             )
 
     async def shut_down(self) -> None:
@@ -130,13 +139,22 @@ class _Edge:
         if caller.role is Role.DEVICE and not self._runtime.fleet.current.is_set():
             raise UnavailableError(f"the edge {self._runtime.name} cannot serve: {self._describe_problems()}")
 
-    async def _open_session(self, caller: Identity, request: messages.OpenSessionRequest) -> messages.SessionTicket:
+    def _is_stopped(self, device_id: str) -> bool:
+        fleet = self._runtime.fleet
+        return fleet.statement.is_offloading_stopped or fleet.groups.find_settings(device_id).is_paused
+
+    def _verify_grant(self, caller: Identity, signed_grant: Signed) -> budget_messages.Grant:
         """The caller has proved only that it holds a key. The grant shows whose key that is, and for how long."""
-        grant = verify_statement(request.grant, budget_messages.Grant, self._runtime.credentials.trust)
+        grant = verify_statement(signed_grant, budget_messages.Grant, self._runtime.credentials.trust)
         if grant.device_id != caller.name or grant.key is None or not grant.key.has_digest(caller.key_digest):
             raise PermissionDeniedError(f"the grant of {grant.device_id} is not for the key of device {caller.name}")
         if grant.key.expires_at_s < time.time():
             raise PermissionDeniedError(f"the certificate that the grant of {caller.name} names has expired")
+        return grant
+
+    async def _open_session(self, caller: Identity, request: messages.OpenSessionRequest) -> messages.SessionTicket:
+        grant = self._verify_grant(caller, request.grant)
+        assert grant.key is not None
         device = dataclasses.replace(caller, expires_at_s=grant.key.expires_at_s)
         self._models.get_detection_offer(caller, request.minimum_version)
         if request.is_optional and self._balancer.is_outdated():

@@ -204,6 +204,13 @@ class WorkerPool:
                 raise UnavailableError(f"no worker has loaded version {version} yet")
             self._models.add_model(command)
 
+    def find_model(self, digest_prefix: int) -> LoadModel | None:
+        """Return a served model, or request it."""
+        model = self._models.commands.get(digest_prefix)
+        if model is None:
+            self._request_model(digest_prefix)
+        return model
+
     def apply_statement(self, statement: FleetStatement) -> None:
         self._update_announcement(
             is_offloading_stopped=statement.is_offloading_stopped, statement_number=statement.device_number

@@ -199,6 +199,11 @@ class CountWriter:
         reported = report.records
         stream_counts = [len(item.report.streams) for item in items]
         layout_ids, device_indexes = np.frombuffer(b"".join([item.cameras for item in items]), "<i8").reshape(-1, 2).T
+        is_repeated = self._claims.claim_segments(report, device_indexes)
+        if is_repeated.any():
+            reported = reported.compress(~is_repeated[reported["stream_index"]])
+            is_new = ~is_repeated[report.crossings["stream_index"]]
+            report = report._replace(records=reported, crossings=report.crossings.compress(is_new))
         is_duplicate = self._claims.claim_crossings(report, device_indexes)
         if is_duplicate.any():
             corrections = [

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.common.errors import UnavailableError
-from dpsplit.protocol.count_messages import CountReport, can_share_releases
+from dpsplit.protocol.count_messages import REPLAY_EPOCH, CountReport, can_share_releases
 
 # A claim is a row of integers. These are its columns.
 _DEVICE_KEY = 0
@@ -25,6 +25,7 @@ _LAST = 5
 _MINUTE = 6
 _COLUMN_COUNT = 7
 _STREAM_FIELDS = ("incarnation", "session_epoch", "stream_id", "first_sequence", "last_sequence", "minute")
+_RANGE_DTYPE = np.dtype([("first_sequence", np.int64), ("sequence", np.int64)])
 _SLOT_COUNT = 12
 _KEPT_SLOT_COUNT = 3  # at an eviction
 _MIN_COMPACTION_CLAIM_COUNT = 1000
@@ -94,6 +95,23 @@ class CrossingClaims:
                     claims[position, [_FIRST, _LAST]] = kept["first_sequence"].min(), kept["sequence"].max()
             self._add_claims(devices[is_kept], claims[is_kept])
         return is_duplicate
+
+    def claim_segments(self, report: CountReport, device_indexes: NDArray[np.intp]) -> NDArray[np.bool_]:
+        """Return which streams repeat a replayed segment that is stored, and claim the other segments.
+
+        A segment's claim has the complement of its incarnation, so it overlaps no claim of crossings.
+        """
+        is_repeated = np.zeros(len(report.streams), np.bool_)
+        for index in (report.streams["session_epoch"] == REPLAY_EPOCH).nonzero()[0].tolist():
+            stream = report.streams[index]
+            device = device_indexes[index]
+            claim = np.array([self._device_keys[device], *(stream[name] for name in _STREAM_FIELDS)], np.int64)
+            claim[_INCARNATION] = ~claim[_INCARNATION]
+            sequences = np.array([(claim[_FIRST], claim[_LAST])], _RANGE_DTYPE)
+            is_repeated[index] = self._find_duplicates(device, claim, sequences)[0]
+            if not is_repeated[index]:
+                self._add_claims(device_indexes[index : index + 1], claim[None])
+        return is_repeated
 
     def write_changes(self, min_minute: int) -> None:
         """Append to the log, or replace a long one. Claims that were last extended before `min_minute` may expire."""

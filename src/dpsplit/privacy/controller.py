@@ -53,11 +53,16 @@ class NoiseController(FlatObject):
             if 0 < status < COVERED_STATUS:
                 self._remaining_alert_count = self._alert_frame_count
 
-    def choose_cost(self, *, max_cost: int, remaining_budget: int, remaining_frame_count: int) -> int:
+    def choose_cost(
+        self, *, max_cost: int, remaining_budget: int, remaining_frame_count: int, is_unanswered: bool = False
+    ) -> int:
         """Return a level of at most `max_cost`, or 0 if none fits.
 
-        Spending is paced so that `remaining_budget` lasts for `remaining_frame_count` frames.
+        Spending is paced so that `remaining_budget` lasts for `remaining_frame_count` frames. While the releases are
+        unanswered, no reply can report an object, so any frame may have one.
         """
+        if is_unanswered:
+            self._remaining_alert_count = self._alert_frame_count
         divisor = _STANDBY_CAP_DIVISOR if self._remaining_standby_count > 0 else _IDLE_CAP_DIVISOR
         desired_cost = self._levels[-1] if self._remaining_alert_count > 0 else self._levels[-1] // divisor
         self._remaining_standby_count -= 1

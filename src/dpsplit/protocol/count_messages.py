@@ -66,6 +66,8 @@ KIND_MASK, SECONDS_KIND, ZONE_KIND = 3, 0, 3
 # An object has appeared, has entered a zone, or has crossed a second line.
 TRACK_EVENT, VISIT_EVENT, MOVEMENT_EVENT = range(3)
 
+# The `session_epoch` of a replayed segment's streams, whose range is the segment's counted one. No session has it.
+REPLAY_EPOCH = 0
 # A stream's crossings derive from its range of sequences.
 STREAM_DTYPE = np.dtype(
     [

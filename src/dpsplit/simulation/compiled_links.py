@@ -280,6 +280,7 @@ class CompiledLinks(FlatObject):
         clean_cells = self.exit_cells[self.exit_count]
         self.layout.encode_draw(device.draws, choose_draw(device.scene, timestamp_s), slot.sequence, clean_cells)
         statuses = self.layout.fill_payload(clean_cells, level, payload)
+        copy_items(machine.log_release(slot, due, len(payload)), payload)
         if slot.sequence % STATUS_INTERVAL == 0:
             machine.controller.observe_status(statuses=statuses)
         slot.mark_sent(now_s)
@@ -349,6 +350,7 @@ class CompiledLinks(FlatObject):
         session.receive_header(header, now_s)
         if header.kind == _RELEASE_KIND:
             session.score_reply(slot, header, now_s)
+            machine.log.mark_served(slot.sequence)
             self._deliver_result(device, slot, header, body, now_s)
         sessions.set_timer(primary, device.oldest_sent_at_s)
         if is_primary:

@@ -11,7 +11,7 @@ from msgspec import Struct
 from dpsplit.common.errors import DpsplitError
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.device.driver import CallAt
-from dpsplit.protocol import budget_messages, edge_messages, fleet_statement, messages, round_messages
+from dpsplit.protocol import budget_messages, edge_messages, fleet_statement, messages, replay_messages, round_messages
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import SessionTicket
 from dpsplit.protocol.method import Method
@@ -22,7 +22,7 @@ from dpsplit.transport.rpc_client import KEEPALIVE_TIMEOUT_S
 
 DEVICE_METHODS = {
     method.name: method
-    for module in (budget_messages, edge_messages, fleet_statement, messages, round_messages)
+    for module in (budget_messages, edge_messages, fleet_statement, messages, replay_messages, round_messages)
     for method in vars(module).values()
     if isinstance(method, Method) and Role.DEVICE in method.callers
 }

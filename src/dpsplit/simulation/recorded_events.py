@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from dpsplit.common.events import Event
 from dpsplit.detector.frames import Boxes, Pixels
 from dpsplit.protocol.messages import RoundParameters
+from dpsplit.protocol.replay_messages import ReplayRequest
 from dpsplit.protocol.signatures import Signed
 
 
@@ -82,6 +83,13 @@ class UploadTransmitted(Event, frozen=True):
     round_number: int
     upload_digest: bytes
     values_digest: bytes
+    is_canonical: bool
+
+
+class SegmentTransmitted(Event, frozen=True):
+    """The request of a replay, with the digest of each payload in its place."""
+
+    request: ReplayRequest
     is_canonical: bool
 
 

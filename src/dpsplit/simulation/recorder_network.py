@@ -6,6 +6,9 @@ import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
+import numpy as np
+from msgspec import structs
+
 from dpsplit.audit.canary import find_canary
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.events import Event
@@ -14,9 +17,10 @@ from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, ReplyHeader, RequestHeader
 from dpsplit.protocol.messages import GET_MODEL, GetModelRequest, GetModelResponse, SessionTicket
 from dpsplit.protocol.model_download import ModelDownload
+from dpsplit.protocol.replay_messages import REPLAY_SEGMENT, ReplayRequest
 from dpsplit.protocol.round_messages import SEND_UPLOAD, SUM_UPLOADS, SumUploadsRequest, Upload
 from dpsplit.simulation import recorded_events
-from dpsplit.simulation.history_frames import FrameWriter
+from dpsplit.simulation.history_frames import FrameWriter, compute_body_digest
 from dpsplit.simulation.recorder_store import describe_store_call
 from dpsplit.transport.network import Channel, Network
 
@@ -60,7 +64,10 @@ class RecordingNetwork(Network):
         self, endpoint: Endpoint, method_name: str, request: bytes, send: Callable[[], Awaitable[bytes]]
     ) -> bytes:
         call_id = next(self._call_ids)
-        self.scan_message(request, method_name)
+        if method_name == REPLAY_SEGMENT.name:
+            self._record_segment(request)
+        else:
+            self.scan_message(request, method_name)
         if call_id & (call_id - 1) == 0 or call_id % _SCAN_REPORT_INTERVAL == 0:
             self._append_event(recorded_events.CallsScanned(call_id - self._reported_call_count))
             self._reported_call_count = call_id
@@ -108,9 +115,9 @@ class RecordingNetwork(Network):
     def record_closed_channel(self, channel_id: int) -> None:
         self._append_event(recorded_events.ChannelClosed(channel_id))
 
-    def scan_datagram(self, plaintext: bytes) -> None:
+    def scan_datagram(self, plaintext: bytes, link_name: str = "a datagram") -> None:
         if self._is_suspect is None or self._is_suspect(plaintext):
-            self.scan_message(plaintext, "a datagram")
+            self.scan_message(plaintext, link_name)
 
     def scan_message(self, message: bytes, link_name: str) -> None:
         if (encoding := find_canary(message)) is not None:
@@ -138,6 +145,19 @@ class RecordingNetwork(Network):
                 upload_digest=upload.header.upload_digest,
                 values_digest=hashlib.sha256(upload.values).digest(),
                 is_canonical=encode_message(upload) == request,
+            )
+        )
+
+    def _record_segment(self, content: bytes) -> None:
+        self.scan_datagram(content, REPLAY_SEGMENT.name)
+        request = decode_message(content, ReplayRequest)
+        payloads = memoryview(request.segment.payloads)
+        ends = request.segment.read_releases()["size_bytes"].cumsum().tolist()
+        digests = [compute_body_digest(payloads[start:end]) for start, end in itertools.pairwise([0, *ends])]
+        segment = structs.replace(request.segment, payloads=np.array(digests, np.uint64).tobytes())
+        self._append_event(
+            recorded_events.SegmentTransmitted(
+                structs.replace(request, segment=segment), is_canonical=encode_message(request) == content
             )
         )
 

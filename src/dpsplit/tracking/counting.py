@@ -415,6 +415,16 @@ def prefetch_paths(arrays: CounterArrays, session_id: int) -> None:
 
 
 @compile_inline
+def restart_counting(arrays: CounterArrays, session_id: int) -> None:
+    """Discard the crossings in progress. Another stream has reported the objects that are in view at the next frame."""
+    layout = arrays.layouts[session_id]
+    scene = arrays.scenes[session_id]
+    layout.slot_bits = layout.frame_count = scene.object_bits = 0
+    scene.has_started = False
+    scene.is_takeover = True
+
+
+@compile_inline
 def count_frame(
     arrays: CounterArrays, tracked: TrackedFrames, frame_index: int, output: Counts
 ) -> tuple[int, int, int]:

@@ -54,6 +54,8 @@ _MIN_BACKOFF_ROUND_TRIP_S = 0.1
 _MAX_ROUND_TRIP_S = 2.0
 # A device's TCP segments are no larger than its datagrams, since a path may drop larger packets in silence.
 _MAX_SEGMENT_BYTES = MAX_DATAGRAM_BYTES + 8 - 20  # the UDP header for the TCP header
+_SO_MAX_PACING_RATE = 47
+_UNLIMITED_RATE = -1
 
 _ServerT = TypeVar("_ServerT")
 
@@ -64,6 +66,7 @@ _logger = logging.getLogger(__name__)
 class _Call:
     allows_revoked_peer: bool
     timeout_s: float
+    byte_rate: int | None = None
     server: Identity | None = None
 
 
@@ -103,7 +106,9 @@ class _Connector(aiohttp.TCPConnector):
         # The kernel retransmits after a close too, so an abandoned request would arrive after the calls that follow it.
         timeout_ms = math.ceil(min(max(1000 * call.timeout_s, 1), _MAX_SOCKET_TIMEOUT_MS))
         try:
-            transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
+            tcp_socket = transport.get_extra_info("socket")
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
+            tcp_socket.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, call.byte_rate or _UNLIMITED_RATE)
         except (OSError, AttributeError) as error:  # the transport is closing, and its socket is closed or None
             connection.close()
             raise ConnectionResetError("the server closed the connection") from error
@@ -129,17 +134,28 @@ class RpcClient:
         request: RequestT,
         *,
         timeout_s: float = DEFAULT_TIMEOUT_S,
+        byte_rate: int | None = None,
     ) -> ResponseT:
-        """Make one attempt. Raise the server's error, or UnavailableError if no answer arrives in `timeout_s`."""
-        return (await self.call_identified_method(endpoint, method, request, timeout_s=timeout_s))[1]
+        """Make one attempt. Raise the server's error, or UnavailableError if no answer arrives in `timeout_s`.
+
+        The kernel paces a request over TLS to at most `byte_rate` bytes per second.
+        """
+        call = self.call_identified_method(endpoint, method, request, timeout_s=timeout_s, byte_rate=byte_rate)
+        return (await call)[1]
 
     async def call_identified_method(
-        self, endpoint: Endpoint, method: Method[RequestT, ResponseT], request: RequestT, *, timeout_s: float
+        self,
+        endpoint: Endpoint,
+        method: Method[RequestT, ResponseT],
+        request: RequestT,
+        *,
+        timeout_s: float,
+        byte_rate: int | None = None,
     ) -> tuple[Identity | None, ResponseT]:
         """Like `call_method`, and also return the identity of the server."""
         timeout_s += _ROUND_TRIP_COUNT * self._round_trip_s
         body = encode_message(request)
-        call = _Call(method.allows_revoked_peer, timeout_s)
+        call = _Call(method.allows_revoked_peer, timeout_s, byte_rate)
         send_request = self._send_datagram_request if method.uses_datagrams else self._post_request
         send = functools.partial(send_request, endpoint, method, body, call)
         started_at_s = time.monotonic()

@@ -20,7 +20,7 @@ from dpsplit.common.tasks import run_concurrently, run_for_each, sleep_until_tic
 from dpsplit.configuration.endpoints import Endpoint, get_partition
 from dpsplit.edge.reporting.detection_publisher import DetectionPublisher
 from dpsplit.edge.reporting.edge_clock import ClockState, EdgeClock
-from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate, StreamSummary
+from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate, SegmentJob, StreamSummary
 from dpsplit.edge.reporting.flag_history import FlagHistory
 from dpsplit.edge.reporting.layout_copy import LayoutCopy, LayoutSubscription
 from dpsplit.edge.reporting.liveness_queue import LivenessQueue, distribute_items
@@ -38,6 +38,7 @@ from dpsplit.protocol.feed_messages import (
 )
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.partitions import ALL_CAMERAS, Partition, select_outermost
+from dpsplit.protocol.replay_messages import ReportPosition
 from dpsplit.transport.rpc_server import Handlers
 from dpsplit.transport.runtime import Runtime
 
@@ -51,6 +52,7 @@ _MAX_EXPECTED_WRITE_DURATION_S = 0.1
 # With several partitions, a service gets nothing urgent in most intervals. A changed line waits this long at most.
 _MAX_SKIPPED_LIVENESS_COUNT = 2
 _MAX_LAYOUTS_AGE_S = 1e9  # that of an edge without layouts
+_LAYOUT_DELAY_S = 2.0  # from a request for a layout to the answer that has it, if the camera has one
 _EMPTY_LAYOUT = encode_message(CameraLayout())
 
 _logger = logging.getLogger(__name__)
@@ -59,6 +61,17 @@ _logger = logging.getLogger(__name__)
 class CrossingsFound(Event, frozen=True):
     device_ids: list[str]  # one for each crossing, before it is reported
     event_device_ids: list[str]  # likewise for each track, movement and visit
+
+
+class SegmentCounted(Event, frozen=True):
+    """A replayed segment's crossings and events, before they are reported."""
+
+    device_id: str
+    incarnation: int
+    first_sequence: int
+    sent_sequences: list[int]  # that have left in a session too
+    crossing_sequences: list[int]
+    event_sequences: list[int]
 
 
 class _SavedContext(msgspec.Struct):
@@ -94,6 +107,8 @@ class EdgeFeed:
         self._builder = ReportBuilder(self._shape_names)
         # One replica at a time supplies a partition's layouts, so that a lagging one cannot undo another's.
         self._sources: dict[Partition, Endpoint] = {}
+        self._stored_positions: dict[Partition, ReportPosition] = {}  # the highest that a service has stated
+        self._layout_request_times_s: dict[str, float] = {}  # of the devices that replay, and have no known layout
 
     @property
     def problem(self) -> str | None:
@@ -130,6 +145,63 @@ class EdgeFeed:
         self._builder.is_flushing = True
         await asyncio.sleep(_FLUSH_DURATION_S if self._builder.has_counted else 0)
 
+    def read_clock_offset_s(self) -> float:
+        return self._clock.read_offset_s()
+
+    def request_layout(self, device_id: str) -> bool:
+        """Return whether this edge has the device's layout, or a service has had the time to supply one."""
+        if device_id in self._layouts.layouts or not self._queues:
+            return True
+        self._layouts.request_layouts([device_id])
+        requested_at_s = self._layout_request_times_s.setdefault(device_id, time.monotonic())
+        read_times_s = [time_s for partition, time_s in self._read_times_s.items() if partition.has_device(device_id)]
+        return any(time_s > requested_at_s + _LAYOUT_DELAY_S for time_s in read_times_s)
+
+    def build_layout_update(self, device_id: str) -> LayoutUpdate:
+        content = self._layouts.layouts.get(device_id, _EMPTY_LAYOUT)
+        if content not in self._layout_ids:
+            self._layout_ids[content] = layout_id = len(self._layout_ids)
+            self._shape_names[layout_id] = count_messages.get_shape_names(decode_message(content, CameraLayout))
+        return LayoutUpdate(device_id, self._layout_ids[content], content)
+
+    def add_replay(self, job: SegmentJob, output: FeedOutput) -> ReportPosition:
+        """Put a segment's counts into one report, and return that. Its flags are past, and end no present alert."""
+        device_id = job.layout.device_id
+        segment = job.segment
+        self._runtime.emit_event(
+            SegmentCounted(
+                device_id,
+                job.incarnation,
+                segment.first_counted_sequence,
+                (segment.start_sequence + segment.read_releases()["is_sent"].nonzero()[0]).tolist(),
+                [crossing.sequence for crossing in output.crossings],
+                [event.sequence for event in output.events],
+            )
+        )
+        is_moved = False
+        for summary in output.summaries:
+            summary.starts_move = not is_moved and summary.frame_count > 0 and summary.view_state == "moved"
+            is_moved |= summary.starts_move
+            summary.is_move_pending = is_moved or device_id in self._moved_ids
+            self._builder.add_replay_range(
+                summary.stream_id, segment.first_counted_sequence, segment.last_counted_sequence
+            )
+        if is_moved:
+            self._moved_ids.add(device_id)
+        self._add_counts(output)
+        position = self._outbox.next_position
+        return position if self._builder.has_due_records else ReportPosition(position.run_id, 0)
+
+    def get_stored_position(self, device_id: str) -> ReportPosition:
+        """Return the last report that a service of the device has stored. Without services, each counts as stored."""
+        position = self._outbox.next_position
+        numbers = [
+            stored.number
+            for partition, stored in self._stored_positions.items()
+            if stored.run_id == position.run_id and partition.has_device(device_id)
+        ]
+        return ReportPosition(position.run_id, max(numbers, default=0)) if self._queues else position
+
     async def _load_saved_state(self) -> None:
         buckets, content = await self._outbox.read_saved_state()
         self._layouts.load_buckets(buckets)
@@ -147,6 +219,7 @@ class EdgeFeed:
 
     async def _read_reports(self, request: ReadReportsRequest) -> ReadReportsResponse:
         await self._is_loaded.wait()
+        self._record_stored_position(request)
         if request.max_wait_s and not self._outbox.has_new_report(request.stored_numbers):
             await wait_with_timeout(self._is_report_written.wait(), request.max_wait_s)
         if request.partition not in self._list_partitions():  # its cameras' other services publish their crossings
@@ -155,6 +228,13 @@ class EdgeFeed:
         response = await self._outbox.read_reports(request)
         response.next_report_delay_s = max(0.0, next_report_s - time.monotonic())
         return response
+
+    def _record_stored_position(self, request: ReadReportsRequest) -> None:
+        run_id = self._outbox.next_position.run_id
+        number = request.stored_numbers.get(run_id, 0)
+        previous = self._stored_positions.get(request.partition)
+        if previous is None or previous.run_id != run_id or previous.number < number:
+            self._stored_positions[request.partition] = ReportPosition(run_id, number)
 
     def _list_partitions(self) -> list[Partition]:
         """Return the partitions whose services answer clients."""
@@ -184,14 +264,8 @@ class EdgeFeed:
         summary.is_move_pending = device_id in self._moved_ids
 
     def _build_command(self, *, needs_snapshot: bool) -> FeedCommand:
-        layouts = []
-        while self._unsent_layout_ids:
-            device_id = self._unsent_layout_ids.pop()
-            content = self._layouts.layouts.get(device_id, _EMPTY_LAYOUT)
-            if content not in self._layout_ids:
-                self._layout_ids[content] = layout_id = len(self._layout_ids)
-                self._shape_names[layout_id] = count_messages.get_shape_names(decode_message(content, CameraLayout))
-            layouts.append(LayoutUpdate(device_id, self._layout_ids[content], content))
+        layouts = list(map(self.build_layout_update, self._unsent_layout_ids))
+        self._unsent_layout_ids = set()
         watched_ids = sorted({name for queue in self._queues.values() for name in queue.watched_device_ids})
         return FeedCommand(self._clock.read_offset_s(), layouts, watched_ids, needs_snapshot)
 
@@ -201,20 +275,24 @@ class EdgeFeed:
         if output.crossings or output.events:
             crossing_device_ids = [crossing.device_id for crossing in output.crossings]
             self._runtime.emit_event(CrossingsFound(crossing_device_ids, [event.device_id for event in output.events]))
+        for summary in output.summaries:
+            self._mark_move(summary)
+            summary.ended_flags = self._flag_history.take_ended_flags(summary)
+        self._add_counts(output)
+        distribute_items(self._queues.values(), output.liveness, output.frame_parts)
+
+    def _add_counts(self, output: FeedOutput) -> None:
         skew_flags = ["clock_skew"] if self._clock.is_skewed() else []
 
         def list_clock_flags(time_s: float) -> list[str]:
             return [*skew_flags, "clock_step"] if self._clock.is_repeated(time_s) else skew_flags
 
         for summary in output.summaries:
-            self._mark_move(summary)
-            summary.ended_flags = self._flag_history.take_ended_flags(summary)
             self._builder.add_summary(summary, output.class_names, list_clock_flags(summary.time_s))
         for crossing in output.crossings:
             self._builder.add_crossing(crossing, output.class_names, list_clock_flags(crossing.time_s))
         for event in output.events:
             self._builder.add_event(event, output.class_names, list_clock_flags(event.time_s))
-        distribute_items(self._queues.values(), output.liveness, output.frame_parts)
 
     async def _write_reports(self) -> NoReturn:
         """The tracks of a slow camera lag by up to 1 s, so its crossings may need a report between two regular ones."""

@@ -7,7 +7,10 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from dpsplit.detector.frames import Boxes
+from dpsplit.detector.spec import ModelSpec
 from dpsplit.protocol.feed_messages import StreamLiveness, ViewState
+from dpsplit.protocol.messages import CameraDescription
+from dpsplit.protocol.replay_messages import Segment
 
 TRACK_DTYPE = np.dtype([("track_id", np.int64), ("box", np.float32, 6)])
 
@@ -35,6 +38,18 @@ class FeedCommand(Struct):
     layouts: list[LayoutUpdate] = []
     watched_device_ids: list[str] = []
     needs_snapshot: bool = False
+
+
+class SegmentJob(Struct):
+    """A replayed segment that the control process has checked."""
+
+    segment: Segment
+    incarnation: int
+    camera: CameraDescription
+    layout: LayoutUpdate
+    time_offset_s: float  # a release's wall time minus its `time_s`
+    versions: dict[int, int]  # by digest prefix
+    specs: dict[int, ModelSpec]  # by version
 
 
 class LatestFrame(Struct, array_like=True, gc=False):

@@ -9,8 +9,15 @@ from dpsplit.edge.reporting import frame_gaps, recent_replies, stream_totals, wa
 from dpsplit.edge.reporting.exchange import Releases
 from dpsplit.edge.reporting.stream_totals import StreamArrays
 from dpsplit.edge.reporting.watched_rows import WatchedArrays
-from dpsplit.tracking.compilation import Array
-from dpsplit.tracking.counting import CounterArrays, Counts, count_frame, prefetch_layout, prefetch_paths
+from dpsplit.tracking.compilation import Array, Record
+from dpsplit.tracking.counting import (
+    CounterArrays,
+    Counts,
+    count_frame,
+    prefetch_layout,
+    prefetch_paths,
+    restart_counting,
+)
 from dpsplit.tracking.kernel import BatchOutput, find_level
 from dpsplit.tracking.records import TrackedFrames, build_dtype
 from dpsplit.tracking.vector import prefetch_rows
@@ -25,6 +32,7 @@ SESSION_DTYPE = build_dtype(
     model_version=np.int64,
     first_sequence=np.int64,  # that the device has sent under the session's epoch
     first_counted_sequence=np.int64,
+    gap_release_count=np.int64,
     **frame_gaps.SESSION_FIELDS,
     has_new_reply=np.bool_,  # since the previous snapshot
     has_waiting_frames=np.bool_,  # in the head's smoother
@@ -101,6 +109,17 @@ def add_releases(
     return output.counts[0], arrays.watched.row_counts[0].release_count
 
 
+@compile_inline
+def _follow_gap(arrays: FeedArrays, frame: Record) -> None:
+    """The device replays the releases of a gap, so no crossing spans one, and the later ones form a new stream."""
+    session = arrays.sessions[frame.session_id]
+    total = arrays.streams.totals[frame.session_id]
+    if session.first_sequence <= total.last_sequence < frame.sequence - session.gap_release_count:
+        total.gap_count += 1
+        session.first_counted_sequence = frame.sequence
+        restart_counting(arrays.counter, frame.session_id)
+
+
 @compile_cached
 def add_frames(
     arrays: FeedArrays, tracked: TrackedFrames, class_indexes: Array, origin: int, start: int, end: int, time_s: float
@@ -113,6 +132,7 @@ def add_frames(
         prefetch_paths(arrays.counter, tracked.frames[min(frame_index + 1, end - 1)].session_id)
         frame = tracked.frames[frame_index]
         session = arrays.sessions[frame.session_id]
+        _follow_gap(arrays, frame)
         is_flagged, is_in_gap = frame_gaps.find_gap(session, frame.sequence)
         is_counted = frame.sequence >= session.first_counted_sequence and not is_in_gap
         if is_flagged:

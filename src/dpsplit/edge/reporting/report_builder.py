@@ -47,10 +47,16 @@ class ReportBuilder:
         self._crossings: dict[_StreamKey, list[_Event]] = {}
         self._deferred_records: dict[_StreamKey, _Records] = {}
         self._due_keys: set[_StreamKey] = set()  # whose records enter the next report, since no tail replaces them
+        self._replay_ranges: dict[int, tuple[int, int]] = {}  # of the next report, by stream identifier
         self._call_count = 0
         self.oldest_crossing_time_s = math.inf  # of those in the next report
         self.has_counted = False
         self.is_flushing = False  # if set, nothing is deferred to a later report
+
+    @property
+    def has_due_records(self) -> bool:
+        """Whether the next report has content."""
+        return bool(self._crossings) or any(self._deferred_records[key] for key in self._due_keys)
 
     def add_crossing(
         self, crossing: Crossing, class_names: Mapping[int, tuple[str, ...]], clock_flags: Sequence[str] = ()
@@ -70,6 +76,10 @@ class ReportBuilder:
             series = count_messages.get_event_series(event.kind, event.class_index, *shape_indexes)
             self._add_row(key, series, event.sequence, event, clock_flags)
 
+    def add_replay_range(self, stream_id: int, first_sequence: int, last_sequence: int) -> None:
+        """Call this for the stream of a replayed segment, all of whose records enter the next report."""
+        self._replay_ranges[stream_id] = first_sequence, last_sequence
+
     def add_summary(
         self, summary: StreamSummary, class_names: Mapping[int, tuple[str, ...]], clock_flags: Sequence[str] = ()
     ) -> None:
@@ -80,7 +90,8 @@ class ReportBuilder:
             return
         records = self._deferred_records.setdefault(key, {})
         self.has_counted = True
-        if changes_alert or self._shape_names.get(summary.layout_id, _EMPTY_NAMES).zones:
+        is_replayed = summary.session_epoch == count_messages.REPLAY_EPOCH
+        if is_replayed or changes_alert or self._shape_names.get(summary.layout_id, _EMPTY_NAMES).zones:
             self._due_keys.add(key)
         if summary.starts_move:
             records[MOVE_SERIES] = 0, 1 << _mark_seconds(summary).bit_length() - 1
@@ -117,7 +128,9 @@ class ReportBuilder:
             items = records.setdefault(key, {})
             for series, *_ in events:
                 items[series] = items.get(series, (0, 0))[0] + 1, 0
-        return self._build_report(records, crossings)
+        report = self._build_report(records, crossings)
+        self._replay_ranges.clear()
+        return report
 
     def build_tail(self) -> CountReport:
         """Return the deferred seconds without totals, so storing them beside the later report changes nothing."""
@@ -157,6 +170,7 @@ class ReportBuilder:
             if events := crossings.get(key):
                 first_sequence, last_sequence = min(event[1] for event in events), max(event[2] for event in events)
                 crossing_rows += [(index, *event) for event in events]
+            first_sequence, last_sequence = self._replay_ranges.get(stream_id, (first_sequence, last_sequence))
             class_set_index = class_set_indexes.setdefault(class_names, len(class_set_indexes))
             cameras.append(_encode_camera(device_id, self._shape_names.get(layout_id, _EMPTY_NAMES)))
             streams.append((incarnation, epoch, stream_id, class_set_index, minute, first_sequence, last_sequence))

@@ -2,7 +2,6 @@
 
 import asyncio
 import collections
-import itertools
 import logging
 import secrets
 import time
@@ -26,6 +25,7 @@ from dpsplit.protocol.count_messages import (
     compress_report,
 )
 from dpsplit.protocol.partitions import ALL_CAMERAS, Partition
+from dpsplit.protocol.replay_messages import ReportPosition
 from dpsplit.protocol.report_partitions import select_partition
 
 # An older report leaves a gap in the numbers, by which a service marks its time as missing.
@@ -56,7 +56,7 @@ class ReportOutbox:
         self._error: str | None = None
         self._operation_start_s: float | None = None  # of the running call of the log
         self._write_task: asyncio.Task[None] | None = None
-        self._report_run_id, self._numbers = self.run_id, itertools.count(1)
+        self.next_position = ReportPosition(self.run_id, 1)  # of the next report that has content
         self._recent_reports = collections.deque[NumberedReport](maxlen=_RECENT_REPORT_COUNT)
         self._unwritten_reports = collections.deque[NumberedReport](maxlen=_MAX_UNWRITTEN_REPORT_COUNT)
         self._unwritten_buckets: dict[int, bytes] = {}
@@ -88,9 +88,10 @@ class ReportOutbox:
     async def add_report(self, report: CountReport, tail: CountReport, context: bytes = b"") -> None:
         """A write that exceeds `_DISK_TIMEOUT_S` continues in the background, and no other starts meanwhile."""
         if report.cameras or tail.cameras:
-            numbered = NumberedReport(self._report_run_id, next(self._numbers), compress_report(report))
-            self._unwritten_reports.append(numbered)
-            self._last_key = numbered.run_id, numbered.number
+            position = self.next_position
+            self._unwritten_reports.append(NumberedReport(position.run_id, position.number, compress_report(report)))
+            self.next_position = ReportPosition(position.run_id, position.number + 1)
+            self._last_key = position.run_id, position.number
         if self._write_task is None:
             self._write_task = asyncio.create_task(self._write_changes(tail, context))
             await asyncio.wait([self._write_task], timeout=_DISK_TIMEOUT_S)
@@ -166,9 +167,9 @@ class ReportOutbox:
             if report.number == number + 1 or report.number > number >= self._written_numbers.get(report.run_id, 0):
                 numbers[report.run_id] = report.number
                 unread.append(report)
-            elif report.number > number and report.run_id == self._report_run_id and self.problem:
+            elif report.number > number and report.run_id == self.next_position.run_id and self.problem:
                 # Later reports need not wait. The gap before number 2 marks the time that they deferred as missing.
-                self._report_run_id, self._numbers = secrets.randbits(52), itertools.count(2)
+                self.next_position = ReportPosition(secrets.randbits(52), 2)
         reports = unread[:_MAX_MEMORY_RESPONSE_REPORT_COUNT]
         reports = [structs.replace(report, should_publish=request.can_publish) for report in reports]
         remaining_count = len(unread) - len(reports)

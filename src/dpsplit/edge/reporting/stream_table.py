@@ -182,9 +182,12 @@ class StreamTable:
         self._summarize_streams = bind_arguments(stream_totals.summarize_streams, arrays, self._summarized_ids)
 
     def _convert_items(self, item_type: Callable[..., _Item], rows: NDArray[np.void]) -> list[_Item]:
-        session_ids, *columns = _list_columns(rows, rows.dtype.names or ())
+        """Each gap changes the identifier, since the feed takes a stream's range of sequences for a contiguous one."""
+        session_ids, gap_counts, *columns = _list_columns(rows, rows.dtype.names or ())
         streams = [self.streams[session_id] for session_id in session_ids]
-        return _select_live_items(map(item_type, *_list_identifiers(streams), *columns), streams)
+        *identifiers, stream_ids, layout_ids = _list_identifiers(streams)
+        items = map(item_type, *identifiers, map(operator.xor, stream_ids, gap_counts), layout_ids, *columns)
+        return _select_live_items(items, streams)
 
     def _convert_summaries(self, rows: NDArray[np.void], occupancy_rows: NDArray[np.void]) -> None:
         """Passing columns to `map` takes a fifth of the time of a loop over the rows."""

@@ -37,6 +37,7 @@ TOTALS_DTYPE = build_dtype(
     model_version=np.int64,
     silence_timeout_s=np.float64,
     takeover_frame_count=np.float64,  # the observed frames that remain until a takeover has ended
+    gap_count=np.int64,  # of the gaps in its sequences
     last_gap_time_s=np.float64,  # of the latest frame in a gap of the video
     missed_slot_count=np.float64,  # an estimate, since `SessionOutcomes` last took it
     # Of the previous liveness, and since then.
@@ -67,9 +68,10 @@ SUMMARY_DTYPE = build_dtype(
     is_closed=np.bool_,
 )
 OCCUPANCY_DTYPE = build_dtype(zone_index=np.int64, class_index=np.int64, total_count=np.int64, max_count=np.int64)
-# The session, and the last fields of exchange.Crossing.
+# The session, its number of gaps so far, and the last fields of exchange.Crossing.
 CROSSING_DTYPE = build_dtype(
     session_id=np.int64,
+    gap_count=np.int64,
     minute=np.int64,
     model_version=np.int64,
     time_s=np.float64,
@@ -80,9 +82,10 @@ CROSSING_DTYPE = build_dtype(
     direction_index=np.int64,
     track_id=np.int64,
 )
-# The session, and the last fields of exchange.ObjectEvent.
+# The same two, and the last fields of exchange.ObjectEvent.
 EVENT_DTYPE = build_dtype(
     session_id=np.int64,
+    gap_count=np.int64,
     minute=np.int64,
     model_version=np.int64,
     time_s=np.float64,
@@ -240,6 +243,7 @@ def _fill_stream_fields(arrays: StreamArrays, row: Record, frame: Record, time_s
     total = arrays.totals[frame.session_id]
     lag_s = (total.last_timestamp_ms - frame.timestamp_ms) % TIMESTAMP_MODULUS / 1000
     row.session_id = frame.session_id
+    row.gap_count = total.gap_count
     row.minute = time_s // 60
     row.model_version = total.model_version
     row.time_s = total.last_release_time_s - min(lag_s, _MAX_CROSSING_LAG_S)

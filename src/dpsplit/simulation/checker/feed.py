@@ -2,6 +2,7 @@
 
 import collections
 import functools
+import itertools
 from collections.abc import Collection, Mapping
 from typing import cast
 
@@ -9,11 +10,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.common.clock_skew import MAX_CLOCK_SKEW_S
-from dpsplit.edge.reporting.edge_feed import CrossingsFound
+from dpsplit.edge.reporting.edge_feed import CrossingsFound, SegmentCounted
 from dpsplit.feed.events import CrossingsStored
 from dpsplit.protocol.control_room_messages import DEFAULT_SERIES_KINDS
-from dpsplit.protocol.count_messages import CROSSING_DTYPE, STREAM_DTYPE, CountReport, decode_camera, split_line_series
+from dpsplit.protocol.count_messages import CROSSING_DTYPE, STREAM_DTYPE, decode_camera, split_line_series
 from dpsplit.protocol.datagrams import Status
+from dpsplit.simulation.checker import replays
 from dpsplit.simulation.checker.device_history import DeviceHistory, get_end_s, join_records
 from dpsplit.simulation.checker.fault_impact import RECOVERY_LIMIT_S
 from dpsplit.simulation.checker.summary import Subject, Summary
@@ -37,6 +39,7 @@ def check_device_feed(history: DeviceHistory, observations: DeviceObservations |
         return
     summary = history.summary
     send_times_s = np.concatenate([[], *(run.transmissions["time_s"] for run in history.runs)])
+    send_times_s = np.concatenate([send_times_s, *map(replays.list_replayed_times_s, history.runs)])
     edge_names = {event.edge_name for run in history.runs for _, event in run.channels}
     check_counts(
         history.device.device_id, observations, send_times_s, history.fps, history.run_record, summary, edge_names
@@ -165,9 +168,12 @@ def summarize_server_runs(name: str, runs: list[EventLog], record: RunRecord, su
             _add_crossings(summary, "feed/due_events", event_counts)
             if _has_skewed_clock(name, time_s - record.start_monotonic_s, record):
                 _add_crossings(summary, "feed/skewed", counts)
+    for time_s, segment in (item for events in runs for item in events.iterate_events(SegmentCounted)):
+        is_due = not _may_lose_crossing(name, time_s - record.start_monotonic_s, record)
+        replays.summarize_segment(segment, summary, is_due=is_due)
     has_lost_disk = any(fault.action in DISK_ACTIONS and name in fault.names for fault in record.faults)
     for group in [[events] for events in runs] if has_lost_disk else [runs]:
-        _check_stored_crossings(group, Subject(name, summary))
+        _check_stored_crossings(group, Subject(name, summary), record)
 
 
 def _has_skewed_clock(edge_name: str, time_s: float, record: RunRecord) -> bool:
@@ -211,7 +217,7 @@ def _may_lose_crossing(edge_name: str, found_at_s: float, record: RunRecord) -> 
     return durable_at_s > record.duration_s
 
 
-def _check_stored_crossings(runs: list[EventLog], service: Subject) -> None:
+def _check_stored_crossings(runs: list[EventLog], service: Subject, record: RunRecord) -> None:
     """Check the runs of one service that shared a disk. The full fleet stores 5 million crossings, so use columns."""
     device_indexes: dict[str, int] = {}
 
@@ -219,7 +225,9 @@ def _check_stored_crossings(runs: list[EventLog], service: Subject) -> None:
     def get_device_index(camera: bytes) -> int:
         return device_indexes.setdefault(decode_camera(camera)[0], len(device_indexes))
 
-    def build_columns(report: CountReport) -> NDArray[np.int64]:
+    def build_columns(time_s: float, batch: CrossingsStored) -> NDArray[np.int64]:
+        report = batch.report
+        replays.summarize_stored_times(report, time_s, record, service.summary)
         crossings = report.crossings.view(CROSSING_DTYPE)
         streams = report.streams.view(STREAM_DTYPE)[crossings["stream_index"]]
         devices = [get_device_index(report.cameras[index]) for index in crossings["stream_index"].tolist()]
@@ -231,8 +239,8 @@ def _check_stored_crossings(runs: list[EventLog], service: Subject) -> None:
         )
         return np.array([*line_key, *sequences, *session, crossings["track_id"]], np.int64)
 
-    batches = (batch for events in runs for _, batch in events.iterate_events(CrossingsStored))
-    columns = np.hstack([np.zeros((9, 0), np.int64), *(build_columns(batch.report) for batch in batches)])
+    batches = (item for events in runs for item in events.iterate_events(CrossingsStored))
+    columns = np.hstack([np.zeros((9, 0), np.int64), *itertools.starmap(build_columns, batches)])
     if not columns.size:
         return
     stored_counts = np.bincount(columns[0], minlength=len(device_indexes)).tolist()

@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.simulation.checker import decoys, feed, rounds, store, uploads, versions
+from dpsplit.simulation.checker import decoys, feed, replays, rounds, store, uploads, versions
 from dpsplit.simulation.checker.host import SUMMARY_FILE_PATTERN, get_host_key, summarize_history
 from dpsplit.simulation.checker.summary import Subject, Summary, decode_summary
 from dpsplit.simulation.final_read import FinalState, load_final_state
@@ -58,6 +58,7 @@ def check_history(history_directory: Path) -> CheckedRun:
     for key in state.diverged_keys:
         summary.add_violation("S1", f"the store's members disagree on {key}")
     _check_ignored_releases(summary)
+    replays.check_fleet_replays(summary)
     feed.check_fleet_feed(summary)
     return CheckedRun(run_record, state, summary, round_noise)
 

@@ -22,6 +22,7 @@ from dpsplit.simulation.checker import (
     feed,
     metrics,
     releases,
+    replays,
     results,
     rounds,
     timing,
@@ -128,6 +129,7 @@ def _check_devices(history_directory: Path, first_index: int, step: int) -> Summ
         try:
             results.check_results(history)
             releases.check_releases(history)
+            replays.check_replays(history)
             decoys.check_decoys(history)
             uploads.check_uploads(history, registry)
             versions.check_seen_versions(history, registry)

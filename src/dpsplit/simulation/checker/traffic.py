@@ -7,6 +7,7 @@ from dpsplit.common.errors import InvalidInputError
 from dpsplit.protocol import round_messages
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.replay_messages import REPLAY_SEGMENT
 from dpsplit.simulation.checker.device_history import Call, ProcessRun
 from dpsplit.simulation.checker.summary import Summary
 from dpsplit.simulation.history import RunRecord
@@ -53,9 +54,9 @@ def check_device_traffic(run: ProcessRun, fps: float) -> None:
 
 
 def _is_declared(call: Call[bytes | None, bytes]) -> bool:
-    """Return whether the request holds its declared fields and nothing else. `uploads.py` checks uploads."""
+    """Return whether the request holds its declared fields and nothing else. Other modules check the large ones."""
     if call.method_name not in DEVICE_METHODS or call.request is None:
-        return call.method_name == round_messages.SEND_UPLOAD.name
+        return call.method_name in (round_messages.SEND_UPLOAD.name, REPLAY_SEGMENT.name)
     try:
         request = decode_message(call.request, DEVICE_METHODS[call.method_name].request_type)
     except InvalidInputError:

@@ -1,0 +1,215 @@
+"""Uploads the segments of a `ReleaseLog` to the edge of the primary session, one at a time and below live traffic.
+
+An edge's permit admits an upload, and gives the time from which its releases are dated. A segment stays on the device
+until a feed service has stored the report with its counts. If another edge or run answers before, it is sent again.
+"""
+
+import asyncio
+import logging
+import math
+import random
+import time
+from collections.abc import Callable
+from typing import NamedTuple, NoReturn
+
+from msgspec import structs
+
+from dpsplit.common.errors import DpsplitError, InvalidInputError
+from dpsplit.configuration.endpoints import Endpoint
+from dpsplit.device.problem_log import ProblemLog
+from dpsplit.device.release_log import SEAL_INTERVAL_S
+from dpsplit.device.state_machine import DeviceStateMachine
+from dpsplit.protocol.datagrams import EdgeState
+from dpsplit.protocol.messages import CameraDescription
+from dpsplit.protocol.replay_messages import (
+    MAX_REPLAY_AGE_S,
+    REPLAY_SEGMENT,
+    REQUEST_REPLAY_PERMIT,
+    PermitRequest,
+    ReplayRequest,
+    ReportPosition,
+    Segment,
+)
+from dpsplit.transport.rpc_client import generate_backoff_delays
+from dpsplit.transport.runtime import Runtime
+
+# The upload's rate, in multiples of the rate at which the segment's releases were created.
+_MAX_SPEED = 32.0
+_MIN_SPEED = 2.0
+_SPEED_INCREASE_FACTOR = 1.25
+_MIN_BYTE_RATE = 8000
+# An upload that lengthens the live releases' round trip by this much has filled a queue, so the speed is halved.
+_MAX_ROUND_TRIP_INCREASE_S = 0.02
+_ROUND_TRIP_POLL_INTERVAL_S = 0.25
+# A permit that took longer would misdate the releases by up to that time.
+_MAX_PERMIT_DURATION_S = 3.0
+_PROCESSING_TIMEOUT_S = 20.0
+_FIRST_RETRY_DELAY_S = 1.0
+_MAX_RETRY_DELAY_S = 10.0
+_MIN_IDLE_DURATION_S = 2.0  # and at least three frames
+
+_logger = logging.getLogger(__name__)
+
+
+class _AcceptedSegment(NamedTuple):
+    segment: Segment
+    position: ReportPosition
+
+
+def _get_boot_time_s() -> float:
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+class ReplayLink:
+    def __init__(
+        self,
+        runtime: Runtime,
+        machine: DeviceStateMachine,
+        *,
+        get_edge: Callable[[], Endpoint | None],
+        get_camera: Callable[[], CameraDescription],
+    ) -> None:
+        self._runtime = runtime
+        self._machine = machine
+        self._log = machine.log
+        self._get_edge = get_edge
+        self._get_camera = get_camera
+        self._problems = ProblemLog(_logger)
+        self._has_gap = asyncio.Event()
+        self._segments = self._log.segments  # to which `_accepted` belongs; the log replaces them when it discards
+        self._accepted: list[_AcceptedSegment] = []
+        self._speed = _MAX_SPEED
+
+    def report_gap(self) -> None:
+        self._has_gap.set()
+
+    async def replay_gaps(self) -> None:
+        """Run until cancelled. Without a gap, it sets no timer and makes no call."""
+        while True:
+            await self._has_gap.wait()
+            async with asyncio.TaskGroup() as task_group:
+                upload_task = task_group.create_task(self._upload_segments())
+                await self._seal_segments()
+                upload_task.cancel()
+
+    async def _seal_segments(self) -> None:
+        """The random interval keeps this work away from the slots' times."""
+        log = self._log
+        idle_duration_s = max(_MIN_IDLE_DURATION_S, 3 / self._machine.budget.limits.fps)
+        newest_sequence = log.newest_sequence
+        released_at_s = time.monotonic()
+        while not log.end_alert():
+            await asyncio.sleep(SEAL_INTERVAL_S * random.uniform(0.5, 1))
+            if log.newest_sequence != newest_sequence:
+                newest_sequence = log.newest_sequence
+                released_at_s = time.monotonic()
+            log.seal_segments(is_idle=time.monotonic() > released_at_s + idle_duration_s)
+        self._has_gap.clear()
+
+    async def _upload_segments(self) -> NoReturn:
+        delays_s = generate_backoff_delays(first_delay_s=_FIRST_RETRY_DELAY_S, max_delay_s=_MAX_RETRY_DELAY_S)
+        while True:
+            edge = self._find_ready_edge()
+            if edge is None or not self._log.queued_count:
+                await asyncio.sleep(SEAL_INTERVAL_S)
+            elif await self._try_edge(edge):
+                delays_s = generate_backoff_delays(first_delay_s=_FIRST_RETRY_DELAY_S, max_delay_s=_MAX_RETRY_DELAY_S)
+            else:
+                await asyncio.sleep(next(delays_s))
+
+    def _find_ready_edge(self) -> Endpoint | None:
+        """Return the primary session's edge, if that answers and has refused no release for load.
+
+        Without its lease, this run may have been replaced by another board's.
+        """
+        now_s = time.monotonic()
+        sessions = self._machine.sessions
+        primary = sessions.primary
+        if primary is None or primary.edge_state >= EdgeState.SHEDDING or primary.is_overdue(now_s):
+            return None
+        if sessions.backoff and not sessions.backoff.has_recovered(now_s):
+            return None
+        return self._get_edge() if now_s < self._machine.budget.lease_ends_at_s else None
+
+    async def _try_edge(self, edge: Endpoint) -> bool:
+        """Return whether the edge has accepted a segment."""
+        if self._segments is not self._log.segments:
+            self._segments = self._log.segments
+            self._accepted = []
+        grant = self._machine.budget.grant
+        assert grant is not None, "the end of an incarnation discards its releases"
+        requested_at_s = _get_boot_time_s()
+        try:
+            request = PermitRequest(grant, has_segment=bool(self._segments))
+            permit = await self._runtime.client.call_method(edge, REQUEST_REPLAY_PERMIT, request)
+            permitted_at_s = _get_boot_time_s()
+            if permit.is_stopped:
+                self._log.discard_releases()
+            if self._segments is not self._log.segments:
+                return False
+            self._confirm_segments(permit.stored_position)
+            is_timely = permitted_at_s < requested_at_s + _MAX_PERMIT_DURATION_S
+            if permit.permit_time_s is None or not (is_timely and self._segments):
+                return False
+            await self._replay_segment(edge, permit.permit_time_s, permitted_at_s)
+        except DpsplitError as error:
+            self._problems.log_problem(f"the replay of {self._log.queued_count} releases waits: {error}")
+            return False
+        return True
+
+    def _confirm_segments(self, stored: ReportPosition) -> None:
+        accepted = self._accepted
+        self._accepted = []
+        for item in accepted:
+            if item.position.run_id != stored.run_id:
+                self._segments.appendleft(item.segment)
+            elif item.position.number <= stored.number:
+                self._log.remove_segment(item.segment)
+            else:
+                self._accepted.append(item)
+        if accepted and not self._log.queued_count:
+            _logger.info("the feed has stored every replayed release")
+
+    async def _replay_segment(self, edge: Endpoint, permit_time_s: float, permitted_at_s: float) -> None:
+        """A segment that fails goes last, so that it blocks no other."""
+        segment = self._segments.popleft()
+        releases = segment.read_releases().copy()
+        releases["time_s"] = (releases["time_s"] - permitted_at_s).round(3)
+        grant = self._machine.budget.grant
+        assert grant is not None
+        try:
+            if releases["time_s"][0] < -MAX_REPLAY_AGE_S:
+                raise InvalidInputError(f"they are older than {MAX_REPLAY_AGE_S} s")
+            dated_segment = structs.replace(segment, releases=releases.tobytes())
+            request = ReplayRequest(grant, self._get_camera(), permit_time_s, dated_segment)
+            position = await self._send_request(edge, request, len(releases) / self._machine.budget.limits.fps)
+        except InvalidInputError as error:
+            _logger.error("%d releases are not replayed: %s", segment.counted_release_count, error)
+            if self._segments is self._log.segments:
+                self._log.remove_segment(segment)
+        except DpsplitError:
+            self._segments.append(segment)
+            raise
+        else:
+            self._accepted.append(_AcceptedSegment(segment, position))
+
+    async def _send_request(self, edge: Endpoint, request: ReplayRequest, duration_s: float) -> ReportPosition:
+        """The kernel paces the upload, so a live release waits behind few of its packets."""
+        size_bytes = len(request.segment.releases) + len(request.segment.payloads)
+        byte_rate = max(_MIN_BYTE_RATE, math.ceil(self._speed * size_bytes / duration_s))
+        timeout_s = _PROCESSING_TIMEOUT_S + 2 * size_bytes / byte_rate
+        call = asyncio.ensure_future(
+            self._runtime.client.call_method(edge, REPLAY_SEGMENT, request, timeout_s=timeout_s, byte_rate=byte_rate)
+        )
+        primary = self._machine.sessions.primary
+        max_round_trip_s = (primary.round_trip_s if primary else 0) + _MAX_ROUND_TRIP_INCREASE_S
+        has_delayed_releases = False
+        try:
+            while not call.done():
+                await asyncio.wait([call], timeout=_ROUND_TRIP_POLL_INTERVAL_S)
+                has_delayed_releases |= primary is None or primary.round_trip_s > max_round_trip_s
+        finally:
+            call.cancel()
+        speed = self._speed / 2 if has_delayed_releases else self._speed * _SPEED_INCREASE_FACTOR
+        self._speed = min(max(speed, _MIN_SPEED), _MAX_SPEED)
+        return call.result()
