@@ -6,13 +6,17 @@ import time
 import pytest
 
 from dpsplit.administration.fenced_writer import FencedWriter
+from dpsplit.administration.group_changes import GroupEditor
+from dpsplit.administration.label_changes import set_labels
 from dpsplit.administration.restore import reconcile_store
 from dpsplit.administration.restore_plan import RestoreOptions
 from dpsplit.common.errors import ConflictError
+from dpsplit.protocol.groups import GroupTable
 from dpsplit.protocol.identity import Role
 from dpsplit.store.statement_records import POLICY_PREFIX, read_whole_statement
 from tests.support.accountant import open_operator
 from tests.support.backups import replace_store
+from tests.support.groups import build_rules
 from tests.support.store import open_store, serve_store
 
 SERVER_KEY = b"s" * 32
@@ -25,6 +29,8 @@ COMMANDS = {
     "revoke_server": lambda client: revoke_credential(client, SERVER_KEY),
     "revoke_chunk_0": lambda client: revoke_chunk(client, 0),
     "revoke_chunk_1": lambda client: revoke_chunk(client, 1),
+    "pause_a": lambda client: pause_device(client, "a"),
+    "pause_b": lambda client: pause_device(client, "b"),
 }
 
 
@@ -40,6 +46,11 @@ async def revoke_credential(client, key_digest):
 async def revoke_chunk(client, index):
     keys = [number.to_bytes(32) for number in range(2048 * index, 2048 * (index + 1))]
     await client.change_statement(client.build_action("revoke", ""), revoked_device_keys=keys)
+
+
+async def pause_device(client, device_id):
+    await set_labels(client, {device_id: {"site": device_id}})
+    await GroupEditor(client).set_rules(build_rules(f"site={device_id}"))
 
 
 async def run_commands(deployment, names, *, operator_name="operator", clock_offset_s=0):
@@ -102,6 +113,17 @@ async def test_branches_are_merged(deployment, backup_path, tmp_path, lost_names
     assert deployment.build_runtime(Role.OPERATOR).fleet.signed == merged
     await replace_store(deployment, backup_path)
     assert summarize_statement(await read_statement(deployment)) == expected
+
+
+@pytest.mark.parametrize(
+    ("later_names", "loses_restore", "expected"),
+    [(["pause_b"], False, [True, True]), (["stop", "resume"], False, [True, False]), (["pause_b"], True, [True, True])],
+)
+async def test_pauses_of_all_branches_stay(deployment, backup_path, tmp_path, later_names, loses_restore, expected):
+    await fork_statement(deployment, tmp_path, ["pause_a"], later_names, loses_restore=loses_restore)
+    await run_reconcile(deployment, tmp_path / "rolled-back.backup")
+    table = GroupTable((await read_statement(deployment)).groups)
+    assert [table.find_settings(device_id).is_paused for device_id in "ab"] == expected
 
 
 async def test_restore_merges_branches_and_keeps_a_later_resume(deployment, backup_path, tmp_path):

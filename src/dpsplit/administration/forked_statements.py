@@ -1,6 +1,7 @@
 """Detects and merges the branches of the fleet statement that arise when a rolled-back store reuses its numbers."""
 
 import contextlib
+import functools
 import itertools
 from collections.abc import Iterable, Mapping, Sequence, Set
 from typing import NamedTuple
@@ -8,6 +9,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from dpsplit.administration.change_log import Change
+from dpsplit.administration.group_changes import add_pauses
 from dpsplit.administration.logged_changes import CLOCK_MARGIN_S, RESTORE_ACTION, decode_actions
 from dpsplit.administration.statement_publisher import (
     StatementChange,
@@ -104,6 +106,9 @@ def find_statement_fork(
         min_approval_serial=max(body.min_approval_serial for body in bodies),
         credential_number=latest_rotation.credential_number,
         key_set_id=latest_rotation.key_set_id,
+        change_groups=functools.partial(
+            add_pauses, [signed.groups for signed in statements if signed.decode_body().number >= fork_number]
+        ),
         is_forced=True,
     )
     return StatementFork(join_statement(highest, chunks), merged_change)
@@ -157,6 +162,9 @@ def _has_dropped_switch(earlier: LoggedStatement, later: LoggedStatement) -> boo
     """A branch whose numbers have jumped at a restore shares no number with the other branch."""
     if later.action is None or not is_possible_successor(earlier.body.number, later.body.number):
         return False
+    has_earlier_groups = earlier.body.groups_digest in (later.body.groups_digest, later.body.replaced_groups_digest)
+    if earlier.body.has_paused_group and not has_earlier_groups and later.action.action != RESTORE_ACTION:
+        return True
     return any(
         getattr(earlier.body, field) > getattr(later.body, field) and later.action.action not in (name, RESTORE_ACTION)
         for field, (_, name) in _SWITCH_ACTIONS.items()

@@ -9,6 +9,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from dpsplit.accountant.records import get_revision
+from dpsplit.administration.group_changes import GroupEditor
 from dpsplit.administration.operator_client import OperatorClient, build_log_put
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.protocol import labels
@@ -48,6 +49,7 @@ async def set_labels(client: OperatorClient, changes: Mapping[str, Labels], *, r
             if not await client.commit_change(_build_transaction(batch, action)):
                 conflicting_keys += [write.key for write in batch]
         writes = await _plan_writes(client, {key: changes_by_key[key] for key in conflicting_keys})
+    await GroupEditor(client, reason).follow_labels()
     return changed_ids
 
 

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from dpsplit.accountant import records
 from dpsplit.accountant.ledger import Account
+from dpsplit.administration import group_changes
 from dpsplit.administration.change_log import Change, read_changes
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.coordinator.registry import VERSION_PREFIX, VersionRecord
@@ -25,7 +26,10 @@ _ACCOUNT_ACTIONS = ("enroll", "replace_board", "revoke", "open_budget", "raise_b
 # These weaken a guarantee, move servers or replace labels, so they are repeated only if they are known to have
 # committed. Any other action may have revoked a key or opened a budget that was then spent, which a restore must not
 # forget.
-_CONFIRMED_ONLY_ACTIONS = ("raise_budget", "resume_offloading", "resume_rounds", "publish_servers", LABEL_ACTION)
+_CONFIRMED_ONLY_ACTIONS = (
+    *("raise_budget", "resume_offloading", "resume_rounds", "publish_servers"),
+    *(LABEL_ACTION, group_changes.REMOVE_ACTION, group_changes.UPDATE_ACTION),
+)
 
 
 def decode_actions(

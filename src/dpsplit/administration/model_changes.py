@@ -38,6 +38,8 @@ async def log_model_change(client: OperatorClient, version: int) -> None:
         if records.decode_record(key, value, OperatorAction).changes["model"]["version"] == version:
             append_change(client.runtime, puts | {key: value})
             client.confirm_change(key)
+            return
+    append_change(client.runtime, puts)  # a round has committed it, and a group is about to get it
 
 
 async def log_serving_version(client: OperatorClient) -> None:

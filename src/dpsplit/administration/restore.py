@@ -254,7 +254,8 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
         await push_statement(runtime, list_servers(runtime))
         _logger.warning(
             "the fleet statement had forked; statement %d has the revocations of all branches, is_offloading_stopped = "
-            "%s and is_training_paused = %s; check its servers with `dpsplit fleet show`",
+            "%s and is_training_paused = %s; check its servers with `dpsplit fleet show`, and the pauses of "
+            "all branches with `dpsplit groups list`",
             runtime.fleet.statement.number,
             runtime.fleet.statement.is_offloading_stopped,
             runtime.fleet.statement.is_training_paused,

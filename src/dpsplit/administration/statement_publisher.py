@@ -241,6 +241,9 @@ def sign_successor(
         is_offloading_stopped=_choose_value(change.is_offloading_stopped, previous.is_offloading_stopped),
         is_training_paused=_choose_value(change.is_training_paused, previous.is_training_paused),
         groups_digest=hashlib.sha256(groups).digest(),
+        replaced_groups_digest=previous.replaced_groups_digest
+        if groups == fleet.groups.content
+        else previous.groups_digest,
         has_paused_group=GroupTable(groups).has_pause,
     )
     min_number = _compute_min_number(restore_version)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import fcntl
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -32,6 +32,7 @@ from dpsplit.pki.approval_key import KEY_FILE_NAME, format_public_key, load_appr
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.approval import Approval, sign_approval, verify_approval
 from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.groups import read_serial
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import ModelVersion, ServingVersion
 from dpsplit.transport.runtime import Runtime
@@ -59,10 +60,11 @@ class ApproverState(Struct):
     origin_content: bytes = b""  # the last model that a person supplied as a file, and that was approved
     format_version: Literal[1] = 1
     min_serial: int = 0  # of the last withdrawal, since servers can withhold the fleet statement
+    group_digest: bytes = b""  # of the last model that a person chose for a group only
 
 
 class _WithdrawnError(DpsplitError):
-    """The weights may be withdrawn ones, so a person must choose them."""
+    """The weights may be withdrawn ones, or are a group's, so a person must choose them."""
 
 
 class Verdict(NamedTuple):
@@ -260,6 +262,7 @@ class Approver:
         while True:
             try:
                 (serving, serial), latest = await self._read_serving_version(), await self._registry.get_version()
+                self._check_trials(serving)
                 serials = serial, read_state(self._key_directory).serial
                 versions = {"latest": latest.version} if latest.version != serving.version else {}
                 # One poll alone could fall between another approver's signature and its publication.
@@ -275,6 +278,32 @@ class Approver:
                 previous_serials = 0, 0  # This approver's own unpublished signature is no sign of a restore.
                 yield error
             await asyncio.sleep(min(self._runtime.configuration.rounds.interval_s / 20, _MAX_POLL_INTERVAL_S))
+
+    async def reserve_group_model(self, model: Model, inspector: Inspector, *, expected_model: Model | None) -> None:
+        """Raise DpsplitError unless a group may have `model`. `--watch` then skips its commit."""
+        verdict = await judge_model(
+            self._runtime, self._key_directory, model, inspector, max_norm=None, expected_model=expected_model
+        )
+        if verdict.faults:
+            raise DpsplitError(f"the model is refused: {'; '.join(verdict.faults)}")
+        with self._lock_key():
+            state = read_state(self._key_directory)
+            self._check_withdrawals(model, state, is_attended=True, remedy="no group can have them")
+            state.group_digest = model.digest
+            state.base_digests |= {model.build_base_model().digest}
+            write_file_atomically(self._key_directory / STATE_FILE_NAME, encode_message(state))
+
+    async def sign_group_version(self, statement: ModelVersion, model: Model) -> ServingVersion:
+        """Sign the model of `reserve_group_model`. It does not serve, and it does not become the reference."""
+        return await self._sign_version(statement, model, lambda state: None)
+
+    def _check_trials(self, serving: ServingVersion) -> None:
+        """An unattended approval would give a version on trial, or its descendants, to every camera."""
+        if (version := max(self._runtime.fleet.groups.models, default=0)) > serving.version:
+            raise ConflictError(
+                f"a group tries version {version}; end that with `dpsplit models approve {version}` or `dpsplit groups "
+                "remove --version`"
+            )
 
     async def _read_serving_version(self) -> tuple[ServingVersion, int]:
         """Update the fleet statement, and return the serving version with its serial number under this key, or 0."""
@@ -300,9 +329,8 @@ class Approver:
                     with self._lock_key():
                         self._signed_models.add_model(serial, model)
 
-    def _check_withdrawals(self, version: int, model: Model, state: ApproverState, *, is_attended: bool) -> None:
+    def _check_withdrawals(self, model: Model, state: ApproverState, *, is_attended: bool, remedy: str) -> None:
         min_serial = max(state.min_serial, self._runtime.fleet.statement.min_approval_serial)
-        remedy = f"if you trust it, run `dpsplit models approve {version}`"
         if not is_attended and state.serial < min_serial:
             raise _WithdrawnError(
                 f"this key directory predates the withdrawal of approvals below {min_serial}; {remedy}"
@@ -324,6 +352,39 @@ class Approver:
         accepts_withdrawn: bool,
         withdraws_earlier: bool,
     ) -> int:
+        remedy = f"if you trust it, run `dpsplit models approve {statement.version}`"
+
+        def change_state(state: ApproverState) -> None:
+            if not accepts_withdrawn:
+                self._check_withdrawals(model, state, is_attended=is_attended, remedy=remedy)
+            if not is_attended and model.digest == state.group_digest and statement.version > serving.version:
+                raise _WithdrawnError(f"its weights were chosen for a group only; {remedy}")
+            if is_attended:
+                state.reference_content = model.content
+                state.base_digests |= {model.build_base_model().digest}
+            if origin:
+                state.origin_content = origin.content
+
+        serving, _ = await self._read_serving_version()
+        if not is_attended:
+            self._check_trials(serving)
+        approved = await self._sign_version(
+            statement, model, change_state, may_retry=not is_attended, withdraws_earlier=withdraws_earlier
+        )
+        while True:
+            with contextlib.suppress(ConflictError):  # a round committed meanwhile
+                await self._registry.serve_version(approved)
+                return read_serial(approved)
+
+    async def _sign_version(
+        self,
+        statement: ModelVersion,
+        model: Model,
+        change_state: Callable[[ApproverState], None],
+        *,
+        may_retry: bool = False,
+        withdraws_earlier: bool = False,
+    ) -> ServingVersion:
         """Before a signature exists, its serial number is stored and its log entry is committed.
 
         So no number is used twice, and no unlogged approval can serve. An unattended retry repeats the same approval.
@@ -340,20 +401,15 @@ class Approver:
                 serial = min(decode_message(serving.approval.body, Approval).serial, _MAX_UNVERIFIED_SERIAL)
         with self._lock_key():
             state = read_state(self._key_directory)
-            if not accepts_withdrawn:
-                self._check_withdrawals(statement.version, model, state, is_attended=is_attended)
-            is_retry = not is_attended and self._is_logged(statement.version, state.serial)
+            change_state(state)
+            is_retry = may_retry and self._is_logged(statement.version, state.serial)
             min_serial = state.serial if is_retry else state.serial + 1
+            serial = max(serial, *self._runtime.fleet.groups.serials.values(), 0)
             state.serial = max(min_serial, serial + 1, self._runtime.fleet.statement.min_approval_serial)
             if statement.version in _RESTORED_VERSIONS:
                 state.serial = max(state.serial, statement.version)
-            if is_attended:
-                state.reference_content = model.content
-                state.base_digests |= {model.build_base_model().digest}
             if withdraws_earlier:
                 state.min_serial = state.serial = max(state.serial, _MIN_WITHDRAWAL_SERIAL)
-            if origin:
-                state.origin_content = origin.content
             write_file_atomically(self._key_directory / STATE_FILE_NAME, encode_message(state))
             if not self._is_logged(statement.version, state.serial):
                 self._signed_models.add_model(state.serial, model)
@@ -365,7 +421,4 @@ class Approver:
             self._logged_action = action
         graph_digest = compute_graph_digest(self._runtime.configuration.model.graph_directory)
         approval = sign_approval(Approval(state.serial, statement.digest, graph_digest), self._key)
-        while True:
-            with contextlib.suppress(ConflictError):  # a round committed meanwhile
-                await self._registry.serve_version(ServingVersion(statement.version, approval))
-                return state.serial
+        return ServingVersion(statement.version, approval)

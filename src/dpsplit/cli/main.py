@@ -23,6 +23,7 @@ from dpsplit.cli import (
     epsilon,
     evaluate,
     feed,
+    groups,
     labels,
     models,
     policy,
@@ -70,6 +71,7 @@ app.command("devices")(control_room.list_devices)
 app.command("counts")(control_room.print_counts)
 app.add_typer(control_room.lines_app, name="lines")
 app.add_typer(labels.app, name="labels")
+app.add_typer(groups.app, name="groups")
 app.command("acknowledge")(control_room.acknowledge_alerts)
 app.command("sign-in")(control_room.create_sign_in_link)
 app.add_typer(api.tokens_app, name="tokens")

@@ -38,13 +38,13 @@ if TYPE_CHECKING:
 
 app = CommandGroup("List, export, import, approve and roll back model versions.")
 
-_MAX_VERSION = 10**12
+MAX_VERSION = 10**12
 _PACKAGED_MODEL_NAME = "packaged"
 ResultT = TypeVar("ResultT")
 
 
 _MaxLossOption = Annotated[float, typer.Option(min=0, max=1, help="The most AP50 that a class may lose.")]
-VersionArgument = Annotated[int | None, typer.Argument(min=1, max=_MAX_VERSION, help="[default: the latest]")]
+VersionArgument = Annotated[int | None, typer.Argument(min=1, max=MAX_VERSION, help="[default: the latest]")]
 
 
 def _find_key_directory(
@@ -203,7 +203,7 @@ def import_model(
 
 @app.command("rollback")
 def roll_back_model(
-    version: Annotated[int, typer.Argument(min=1, max=_MAX_VERSION)], options: ApprovalGroup, reason: ReasonOption = ""
+    version: Annotated[int, typer.Argument(min=1, max=MAX_VERSION)], options: ApprovalGroup, reason: ReasonOption = ""
 ) -> Result:
     """Commit the weights and the manifest of VERSION again, as `import` does. A round in progress aborts."""
     from dpsplit.detector.model import parse_model
@@ -251,7 +251,14 @@ def _commit_model(options: _ApprovalOptions, model: "Model", name: str, reason: 
         run_with_client(runtime, lambda client: log_model_change(client, statement.version))
     serving = _run_with_registry(runtime, lambda registry: registry.get_serving_version())
     state = "it serves" if serving.version >= statement.version else "it serves after `dpsplit models approve`"
-    return Result(_describe_version(statement), f"committed {name} as version {statement.version}; {state}")
+    text = f"committed {name} as version {statement.version}; {state}"
+    return Result(_describe_version(statement), text, _describe_group_versions(runtime))
+
+
+def _describe_group_versions(runtime: OperatorRuntime) -> str | None:
+    if versions := ", ".join(map(str, sorted(runtime.fleet.groups.models))):
+        return f"note: groups have the versions {versions} until `dpsplit groups remove --version`, unless withdrawn"
+    return None
 
 
 @app.command("approve")
@@ -332,7 +339,7 @@ def approve_version(
             ),
             reason,
         )
-        _describe_verdict(verdict).print_output(as_json=as_json)
+        _describe_verdict(verdict)._replace(note=_describe_group_versions(runtime)).print_output(as_json=as_json)
         if verdict.faults:
             raise typer.Exit(1)
     except (DpsplitError, typer.Exit):

@@ -85,13 +85,13 @@ class LabelReader:
         table = self._table
         snapshot = await call_feed_service(self._runtime, READ_LABELS, self._version)
         if snapshot.contents is not None:
-            table = await asyncio.to_thread(_decode_table, snapshot.contents)
+            table = await asyncio.to_thread(decode_table, snapshot.contents)
             self._table = table
             self._version = snapshot.version
         return table
 
 
-def _decode_table(contents: list[bytes]) -> LabelTable:
+def decode_table(contents: list[bytes]) -> LabelTable:
     labels_by_device: dict[str, Labels] = {}
     for content in contents:
         labels_by_device.update(labels.decompress_labels(content))

@@ -73,6 +73,7 @@ class FleetStatement(Struct, frozen=True, kw_only=True):
     credential_number: Count = 0
     key_set_id: bytes = b""
     groups_digest: Digest = hashlib.sha256().digest()  # of `SignedFleetStatement.groups`
+    replaced_groups_digest: bytes = b""  # of the table before that one, which shows a fork
     has_paused_group: bool = False
 
     def is_stricter(self, earlier: "FleetStatement") -> bool:
