@@ -2,7 +2,9 @@
 
 import asyncio
 import shutil
+import tempfile
 import time
+from pathlib import Path
 
 import pytest
 
@@ -16,7 +18,8 @@ from dpsplit.protocol.budget_messages import (
     OpenIncarnationRequest,
 )
 from dpsplit.protocol.identity import Role
-from tests.support.accountant import DeviceRun
+from dpsplit.transport.credentials import Credentials
+from tests.support.accountant import DeviceRun, LinkedRun
 from tests.support.detection import DetectionCluster, RecordingNetwork
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 
@@ -137,11 +140,96 @@ async def test_copied_key_releases_nothing_until_the_first_board_stops(tmp_path)
             await second.detect_until_offloaded()
 
 
-@pytest.mark.xfail(reason="bug 320: a board without any hardware identifier waits for its lease", raises=OpenBugError)
-async def test_board_without_a_serial_number_offloads_again_after_a_power_loss(device_run):
-    """The board's identifier includes the kernel's boot ID."""
-    run = await open_run(device_run.runtime, FIRST_BOARD)
-    await run.reserve_budget(10, lease_s=1200)
-    is_locked_out = await is_refused(run, SECOND_BOARD)
+class Board:
+    """A board without a serial number or a memory card, whose kernel's attributes are files in `directory`."""
+
+    def __init__(self, deployment, directory, monkeypatch):
+        self._deployment = deployment
+        self._directory = directory
+        self.monkeypatch = monkeypatch
+        self._boot_count = 0
+        monkeypatch.setattr(board, "SERIAL_NUMBER_PATHS", [])
+
+    def start_run(self, *, disk_id="disk-1", addresses=("02:01",), is_new_boot=True, copy_directory=None):
+        """With `copy_directory`, the run uses copies of the files there, and otherwise the very same inodes."""
+        self._boot_count += is_new_boot
+        root = Path(tempfile.mkdtemp(dir=self._directory))
+        attributes = {"boot_id": str(self._boot_count), "block/sda/device/wwid": disk_id}
+        for index, address in enumerate(addresses):
+            values = {"address": address, "addr_assign_type": "0", "device": ""}
+            attributes |= {f"net/eth{index}/{name}": value for name, value in values.items()}
+        for name, value in attributes.items():
+            (root / name).parent.mkdir(parents=True, exist_ok=True)
+            (root / name).write_text(value)
+        self.monkeypatch.setattr("dpsplit.transport.credentials._BOOT_ID_PATH", root / "boot_id")
+        self.monkeypatch.setattr(board, "BLOCK_DEVICE_DIRECTORY", root / "block")
+        self.monkeypatch.setattr(board, "NETWORK_DEVICE_DIRECTORY", root / "net")
+        configuration = self._deployment.configuration
+        if copy_directory:
+            directories = {
+                name: shutil.copytree(getattr(configuration, name), copy_directory / name)
+                for name in ("credentials_directory", "data_directory")
+            }
+            configuration = configuration.model_copy(update=directories)
+        runtime = self._deployment.build_runtime(Role.DEVICE, "bus")
+        runtime.configuration = configuration
+        return LinkedRun(runtime)
+
+
+async def is_admitted(run):
+    """Return whether `run` gets a grant without waiting for a lease."""
+    is_waiting = asyncio.Event()
+    run.link._problems.log_problem = lambda text: "another board" in text and is_waiting.set()
+    tasks = [asyncio.create_task(coroutine) for coroutine in (run.request_grant(10), is_waiting.wait())]
+    done_tasks, pending_tasks = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    for task in pending_tasks:
+        task.cancel()
+    return done_tasks.pop().result() == 10
+
+
+@pytest.fixture
+async def plain_board(deployment, device_run, tmp_path, monkeypatch):
+    await device_run.call_method(CLOSE_INCARNATION, CloseIncarnationRequest(device_run.incarnation))
+    return Board(deployment, tmp_path, monkeypatch)
+
+
+async def test_board_without_a_serial_number_offloads_again_after_each_power_loss(plain_board):
+    assert await is_admitted(plain_board.start_run(addresses=["02:01", "modem"]))
+    assert await is_admitted(plain_board.start_run(addresses=["02:01"]))
+    assert await is_admitted(plain_board.start_run(addresses=["02:01"]))
+
+
+@pytest.mark.parametrize("difference", ["files", "disk", "address", "no_address", "grant", "container"])
+async def test_clone_waits_beside_a_holder_that_reaches_no_server(plain_board, tmp_path, difference):
+    """Each clone differs from the rebooted holder in one respect. The holder is silent, as in a tunnel."""
+    holder = plain_board.start_run()
+    assert await is_admitted(holder)
+    if difference == "grant":  # the holder renews after its disk was copied, so it saves nothing on this copy
+        holder.link._budget.incarnation = holder.link._incarnation
+        await holder.link._reserve_budget()
+    if difference == "container":
+        plain_board.monkeypatch.setattr(Credentials, "compute_board_id", lambda _: SECOND_BOARD)
+    options = {
+        "files": {"copy_directory": tmp_path / "copy"},
+        "disk": {"disk_id": "disk-2"},
+        "address": {"addresses": ["02:02"]},
+        "no_address": {"addresses": []},
+        "container": {"is_new_boot": False},
+    }
+    assert not await is_admitted(plain_board.start_run(**options.get(difference, {})))
+
+
+async def test_only_the_first_of_two_identical_images_is_admitted(plain_board):
+    assert await is_admitted(plain_board.start_run())
+    second_run = plain_board.start_run()
+    assert await is_admitted(plain_board.start_run())
+    plain_board.start_run()  # only changes the boot ID, which `second_run` reads when it opens
+    assert not await is_admitted(second_run)
+
+
+@pytest.mark.xfail(reason="bug 1260: a running holder's exact copy looks like its reboot", raises=OpenBugError)
+async def test_snapshot_of_a_running_machine_with_the_same_hardware_identifiers_waits(plain_board):
+    assert await is_admitted(plain_board.start_run())
+    is_clone_admitted = await is_admitted(plain_board.start_run())
     with expect_open_bug():
-        assert not is_locked_out
+        assert not is_clone_admitted

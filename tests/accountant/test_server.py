@@ -130,6 +130,7 @@ async def test_largest_request_fits_into_one_datagram(deployment, device_run, is
         credential_number=2**16 - 1,
         stored_grant=stored_grant,
         stored_version=stored_version,
+        has_rebooted=True,
     )
     assert response.is_opened
 

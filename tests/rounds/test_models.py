@@ -226,13 +226,16 @@ async def test_edge_that_restarts_without_a_coordinator_serves_the_version_on_it
 async def test_edge_offers_the_coordinators_new_signature_during_a_rotation(cluster, monkeypatch):
     models, next_key = cluster.edges[0].models, Ed25519PrivateKey.generate()
     await wait_until(lambda: models.latest_version)
-    signed = (await models.get_model(None, GetModelRequest(1))).version
+    signed = (await models.get_model(models._runtime.credentials.identity, GetModelRequest(1))).version
     renewed = Signer(SimpleNamespace(role_key=next_key.private_bytes_raw())).sign_body(signed.body, ModelVersion)
     models._runtime.credentials.trust.rotation_keys[Role.COORDINATOR] = next_key.public_key().public_bytes_raw()
     monkeypatch.setattr(
         Registry, "_verify_record", lambda _, record, version: replace(record, signed_statement=renewed)
     )
-    response = await poll_until(lambda: models.get_model(None, GetModelRequest(1)), lambda item: item.version != signed)
+    response = await poll_until(
+        lambda: models.get_model(models._runtime.credentials.identity, GetModelRequest(1)),
+        lambda item: item.version != signed,
+    )
     assert response.version == renewed
 
 

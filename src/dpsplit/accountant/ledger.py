@@ -27,6 +27,7 @@ from dpsplit.protocol.budget_messages import (
     Receipt,
     ReserveBudgetRequest,
 )
+from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.messages import MAX_ROUND_INCREMENT
 
 FORMAT_VERSION = 3
@@ -162,7 +163,18 @@ def fence_incarnation(account: Account, *, increment: int = 1) -> Account:
 def is_leased(account: Account, request: OpenIncarnationRequest) -> bool:
     """Return whether another board than the request's may still be using frames."""
     is_same_hardware = account.hardware_id is not None and account.hardware_id == request.hardware_id
-    return account.board_id not in (None, request.board_id) and not is_same_hardware
+    return account.board_id not in (None, request.board_id) and not (
+        is_same_hardware or _has_holder_rebooted(account, request)
+    )
+
+
+def _has_holder_rebooted(account: Account, request: OpenIncarnationRequest) -> bool:
+    """A copy of the holder's disk has the account's latest grant only until the holder gets its next one."""
+    if not (request.has_rebooted and request.stored_grant):
+        return False
+    grant = decode_message(request.stored_grant.body, Grant)
+    latest_grant = account.incarnation, account.incarnation_total, account.restore_version
+    return (grant.incarnation, grant.cumulative_total, grant.restore_version) == latest_grant
 
 
 def find_required_profile(account: Account, request: OpenIncarnationRequest) -> str | None:

@@ -31,6 +31,7 @@ from dpsplit.privacy.accounting import compute_update_cost
 from dpsplit.protocol import budget_messages, messages
 from dpsplit.protocol.account_messages import GET_FLEET_SUMMARY, LIST_DEVICES
 from dpsplit.protocol.codec import decode_message
+from dpsplit.protocol.datagrams import NO_EDGE_KEY, compute_edge_key
 from dpsplit.protocol.edge_messages import ANNOUNCE_EDGE, LIST_EDGES
 from dpsplit.protocol.fleet_statement import CERTIFICATE_ERRORS, is_certified
 from dpsplit.protocol.identity import Identity, read_identity
@@ -166,13 +167,22 @@ class _Accountant:
         return budget_messages.OpenIncarnationResponse(
             is_opened=account.nonce == request.nonce,
             incarnation=account.incarnation,
-            latest_version=serving_version,
+            latest_version=self._select_version(caller.name, request.stored_version, serving_version),
             frame_limit=max(account.frame_limits.get(key or b"", 0) for key in source_ids),
             is_leased=ledger.is_leased(account, request) and not (is_lease_expired or is_lease_outdated(account)),
             required_profile=ledger.find_required_profile(account, request),
             restore_version=restore_version,
             reservation=self._build_grant_response(account, reservation) if reservation else None,
         )
+
+    def _select_version(self, device_id: str, stored_version: Signed | None, serving_version: int) -> int:
+        """Return the version that a new run must hold. That of its group counts even if it is below the serving one."""
+        fleet = self._runtime.fleet
+        group_version = fleet.groups.find_settings(device_id).version
+        if not group_version:
+            return serving_version
+        held_version = decode_message(stored_version.body, messages.ModelVersion).version if stored_version else 0
+        return fleet.find_pinned_version(device_id, held_version) or max(group_version, serving_version)
 
     async def close_incarnation(
         self, caller: Identity, request: budget_messages.CloseIncarnationRequest
@@ -192,8 +202,9 @@ class _Accountant:
         return self._build_grant_response(account, request)
 
     def _apply_reservation(self, account: Account, request: budget_messages.ReserveBudgetRequest) -> Account:
-        is_offloading_stopped = self._runtime.fleet.statement.is_offloading_stopped
-        return ledger.reserve_budget(account, request, is_offloading_stopped=is_offloading_stopped)
+        fleet = self._runtime.fleet
+        is_stopped = fleet.statement.is_offloading_stopped or fleet.groups.find_settings(account.device_id).is_paused
+        return ledger.reserve_budget(account, request, is_offloading_stopped=is_stopped)
 
     def _build_grant_response(
         self, account: Account, request: budget_messages.ReserveBudgetRequest
@@ -207,6 +218,7 @@ class _Accountant:
             budget_messages.CertifiedKey.from_digest(account.key_digest, account.admitted_until_s),
         )
         frame_count = account.earlier_frame_count + request.frame_count
+        home_edge = self._runtime.fleet.groups.find_settings(account.device_id).home_edge
         return budget_messages.ReserveBudgetResponse(
             grant=self._signer.sign_statement(grant),
             unreserved_budget=account.unreserved_budget,
@@ -214,6 +226,7 @@ class _Accountant:
             is_closed=account.is_closed,
             min_approval_serial=self._runtime.fleet.statement.min_approval_serial,
             feature_spend=account.confirmed_spends[0],
+            home_edge_key=compute_edge_key(home_edge) if home_edge else NO_EDGE_KEY,
         )
 
     async def charge_update(

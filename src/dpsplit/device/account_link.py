@@ -19,7 +19,7 @@ from dpsplit.common.files import read_small_file, write_file_atomically
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.configuration.privacy import PrivacySettings
 from dpsplit.device import transitions
-from dpsplit.device.board import HardwareLock, get_suspended_s
+from dpsplit.device.board import BoardRecord, HardwareLock, get_suspended_s, read_board_record
 from dpsplit.device.budget import Budget, compute_grant_s
 from dpsplit.device.frames import Camera
 from dpsplit.device.problem_log import ProblemLog
@@ -63,6 +63,12 @@ def delete_oldest_frame_limits(directory: Path) -> None:
         path.unlink()
 
 
+class _SavedGrant(Signed, frozen=True):
+    """The content of the grant's file. Only a board without a serial number records itself."""
+
+    board: BoardRecord | None = None
+
+
 class _Reservation(NamedTuple):
     request: budget_messages.ReserveBudgetRequest
     response: budget_messages.ReserveBudgetResponse
@@ -98,10 +104,13 @@ class AccountLink:
         self._grant_path = runtime.data_directory / GRANT_FILE_NAME
         self._stored_grant: Signed | None = None  # shows an accountant that its store was rolled back
         self._stored_incarnation = 0  # probably the account's, which saves a call
+        self._has_rebooted = False
         with contextlib.suppress(OSError, ValueError, DpsplitError):
-            signed = decode_message(read_small_file(self._grant_path), Signed)
-            self._stored_incarnation = decode_message(signed.body, budget_messages.Grant).incarnation
-            self._stored_grant = signed
+            saved = decode_message(read_small_file(self._grant_path), _SavedGrant)
+            self._stored_incarnation = decode_message(saved.body, budget_messages.Grant).incarnation
+            self._stored_grant = Signed(saved.body, saved.signature)
+            if saved.board:
+                self._has_rebooted = saved.board.is_earlier_boot(self._read_board_record())
         # With this record, an accountant's false frame limit cannot make a file's frames leave twice.
         self._frame_limit_path, rgb_limit_path = (
             runtime.data_directory / _FRAME_LIMIT_FILE_NAME.format((source_id or b"").hex())
@@ -152,6 +161,7 @@ class AccountLink:
             stored_grant=self._stored_grant,
             stored_version=stored_version,
             rgb_source_id=self._rgb_source_id,
+            has_rebooted=self._has_rebooted and not self._incarnation,
         )
         # A restore can forget the lease that this board waits for. That lease then ends within `MAX_GRANT_S`.
         leased_restore_version: int | None = None
@@ -281,6 +291,7 @@ class AccountLink:
             await self._save_frame_limit(frame_limit)
         lease_ends_at_s = sent_at_s + request.lease_s
         self._runtime.fleet.report_approval_serial(response.min_approval_serial)
+        self._runtime.fleet.reported_home_edge_key = response.home_edge_key
         self._handle_input(transitions.GrantReceived(request, response, grant.cumulative_total, lease_ends_at_s))
         self.has_grant.set()
         if response.is_closed:
@@ -294,7 +305,13 @@ class AccountLink:
 
     def _write_grant(self) -> None:
         self._spend_record.save_spend()
-        write_file_atomically(self._grant_path, encode_message(self._stored_grant))
+        grant = self._stored_grant
+        assert grant is not None
+        board = None if self._hardware_lock.hardware_id else self._read_board_record()
+        write_file_atomically(self._grant_path, encode_message(_SavedGrant(grant.body, grant.signature, board)))
+
+    def _read_board_record(self) -> BoardRecord:
+        return read_board_record(self._runtime.credentials, self._runtime.data_directory)
 
     async def _save_frame_limit(self, frame_limit: int) -> None:
         def write_limit() -> None:

@@ -91,6 +91,7 @@ class ReserveBudgetResponse(Struct, frozen=True):
     is_closed: bool = False  # the budget waits for `dpsplit budget open`
     min_approval_serial: Count = 0  # of the fleet statement, which an edge and the network could withhold
     feature_spend: Count = 0  # of the account, without a restore's estimate
+    home_edge_key: Count = 0  # of the edge that a group has made the device's home, or 0
 
 
 class OpenIncarnationRequest(Struct, frozen=True, array_like=True):
@@ -113,6 +114,7 @@ class OpenIncarnationRequest(Struct, frozen=True, array_like=True):
     credential_number: Annotated[int, Meta(ge=0, lt=2**16)] = 0  # `Trust.number`; 0 if the device does not report it
     # A live source's first one, for the incarnation that this request opens. It halves the work of a fleet's start.
     reservation: ReserveBudgetRequest | None = None
+    has_rebooted: bool = False  # an earlier boot of this board has saved `stored_grant`, in the same files
 
 
 class OpenIncarnationResponse(Struct, frozen=True):

@@ -83,6 +83,9 @@ class Credentials:
         """Return a digest of `message` that only the holder of these credentials can compute."""
         return hmac.digest(self._key_bytes, message, "sha256")
 
+    def compute_boot_id(self) -> bytes:
+        return self.compute_keyed_digest(_BOOT_ID_PATH.read_bytes())
+
     def compute_board_id(self) -> bytes:
         """Return an identifier that two processes share only if a lock on their key files excludes one of them."""
         status = self.key_path.stat()

@@ -75,6 +75,7 @@ class FleetState:
         self.reported_number: int | None = None
         self.outdated = asyncio.Event()  # set when `reported_number` is above the statement's
         self._reported_approval_serial = 0
+        self.reported_home_edge_key = 0  # on a device: the home edge of its group, as its latest grant named it
         # The first accountants by name, which alone list the edges and scan the accounts. Their cost for that does not
         # fall as accountants are added. Later statements update the list in place.
         self.primary_accountants: list[Endpoint] = []
