@@ -7,10 +7,13 @@ the moment that the test takes to answer. No assertion limits that moment.
 import asyncio
 import collections
 import functools
+import gc
+import itertools
 import math
 import os
 import random
 import socket
+import sys
 import time
 import types
 
@@ -25,6 +28,7 @@ from dpsplit.detector.view import CameraView
 from dpsplit.device import edge_link, state_machine, transitions
 from dpsplit.device.device import RELEASE_WAIT_S
 from dpsplit.device.frames import Camera
+from dpsplit.device.pending_slot import PendingSlot
 from dpsplit.privacy import release
 from dpsplit.privacy.emission import EmittedObjects, encode_objects
 from dpsplit.protocol.budget_messages import ReserveBudgetResponse
@@ -52,7 +56,7 @@ from dpsplit.simulation.history_frames import RecordKind, read_records
 from dpsplit.simulation.link_delay import LinkDelay
 from dpsplit.simulation.link_runner import LinkRunner, compile_kernels
 from dpsplit.simulation.network import SimulatedNetwork
-from dpsplit.simulation.precomputed import DRAW_COUNT, ClipDraws, LayoutTable
+from dpsplit.simulation.precomputed import DRAW_COUNT, ClipDraws
 from dpsplit.simulation.precomputed_devices import EventClock, PrecomputedDevice
 from dpsplit.simulation.recorded_events import CanaryFound, ReleaseSampled
 from dpsplit.simulation.recorder import Recorder
@@ -119,7 +123,7 @@ class Process:
         self.edge = ScriptedEdge()
         self.table = FaultTable.create(directory / "table", [Role.EDGE, Role.DEVICE])
         self.socket = SharedSocket(256)
-        self.clock = EventClock()
+        self.clock = EventClock(len(phases_s))
         self.delayed_datagrams = []  # of a link with a fault
         self.start_s = time.monotonic() + 10_000
         self.now_s = self.start_s
@@ -128,12 +132,11 @@ class Process:
         self.clock.event_time_s = self.start_s
         for device in self.devices:
             self._connect_device(device)
-        self.clock.event_time_s = None
+        self.clock.event_time_s = 0
         self.runner = LinkRunner(
             self.devices,
             self.socket,
             self.clock,
-            layout=LayoutTable(LAYOUT),
             table=self.table,
             row=1,
             max_lag_s=MAX_LAG_S,
@@ -193,8 +196,6 @@ class Process:
         for _ in range(math.ceil(duration_s / interval_s)):
             self.now_s += interval_s
             self.runner.run_batch(self.now_s)
-            while self.runner._queue:
-                self.runner.run_batch(self.now_s)
             self.edge.answer_requests()
 
     def run_frames(self, duration_s):
@@ -312,8 +313,56 @@ async def test_compiled_link_sends_and_delivers_what_the_interpreted_one_does(
     results = process.read_records(0, RecordKind.RESULT)
     assert results["frame_index"].tolist() == [outcome.frame_index for outcome in outcomes] == list(range(30 * fps))
     assert results["status"].tolist() == [outcome.reason is None for outcome in outcomes]
-    assert process.runner._interpreted_slot_count < 15 * fps
     assert len(process.edge.requests[1]) >= 5
+
+
+@pytest.mark.parametrize("has_edge", [True, False])
+async def test_frame_makes_few_calls_into_the_interpreter_and_leaks_no_object(start_process, has_edge):
+    """A method that Numba can no longer compile still works, at many times the cost. This test names it."""
+    process = start_process()
+    process.runner.schedule_slots(process.start_s, 60, process.start_s)
+    process.run_batches(2)
+    if not has_edge:
+        process.edge.change_reply = lambda header: None
+        process.run_batches(10)
+        assert process.devices[0].machine.sessions.primary is None
+    call_counts = collections.Counter()
+
+    def count_call(frame, event, argument):
+        if event == "call" and "/dpsplit/device/" in frame.f_code.co_filename:
+            call_counts[frame.f_code.co_qualname] += 1
+
+    def count_slots():
+        return sum(isinstance(each, PendingSlot | transitions.Command) for each in gc.get_objects())
+
+    slot_count = count_slots()
+    sys.setprofile(count_call)
+    try:
+        process.run_batches(20)
+    finally:
+        sys.setprofile(None)
+    assert call_counts.pop("PendingSlot.__init__") == pytest.approx(20 * FPS, abs=1)
+    assert call_counts.pop("PendingSlot.build_outcome") == pytest.approx(20 * FPS, abs=3)
+    assert call_counts.total() < 10 * FPS, call_counts
+    assert count_slots() < slot_count + FPS
+
+
+async def test_due_batch_precedes_each_step_of_a_burst_of_tasks(start_process, monkeypatch):
+    process = start_process()
+    events = []
+
+    async def block_event_loop():
+        events.append("step")
+        time.sleep(0.003)  # noqa: ASYNC251 (longer than any delay between batches)
+
+    monkeypatch.setattr(process.runner, "run_batch", lambda now_s: events.append("batch"))
+    batches = asyncio.create_task(process.runner.run_batches(0.002, 0))
+    while not events:  # noqa: ASYNC110
+        await asyncio.sleep(0)
+    await asyncio.gather(*(block_event_loop() for _ in range(20)))
+    batches.cancel()
+    assert events.count("step") == 20
+    assert ("step", "step") not in itertools.pairwise(events)
 
 
 async def test_compiled_releases_hide_the_encoded_objects_among_the_level_s_decoys(start_process):
@@ -381,7 +430,7 @@ async def test_no_datagram_passes_a_partition_in_compiled_code(start_process, ro
     cut_at_s = process.now_s
     request_count = len(process.edge.requests[0])
     process.run_batches(1)
-    assert len(process.delayed_datagrams) >= FPS
+    assert np.sum(process.read_records(0, RecordKind.REQUEST)["time_s"] > cut_at_s) >= FPS
     for transmit_datagram in process.delayed_datagrams:
         transmit_datagram()
     process.run_batches(0.008)

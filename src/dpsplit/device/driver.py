@@ -198,20 +198,23 @@ class Driver:
 
     def perform_actions(self, event: transitions.Input, now_s: float) -> None:
         for action in self.machine.handle_input(event, now_s):
-            if type(action) is transitions.SendDatagram:
-                self._link.send_datagram(action)
-            elif type(action) is transitions.DeliverResult:
-                self._deliver_result(action, now_s)
-            elif isinstance(action, Event):
-                self._runtime.on_event(action)
-            elif type(action) is transitions.ReserveBudget:
-                self._account.request_reservation()
-            elif type(action) is transitions.FollowAnnouncement:
-                self._follow_announcement(action)
-            elif type(action) is transitions.ReplayGap:
-                self._replay.report_gap()
-            else:
-                self._link.perform_command(action)
+            self.perform_action(action, now_s)
+
+    def perform_action(self, action: transitions.Action, now_s: float) -> None:
+        if type(action) is transitions.SendDatagram:
+            self._link.send_datagram(action)
+        elif type(action) is transitions.DeliverResult:
+            self._deliver_result(action, now_s)
+        elif isinstance(action, Event):
+            self._runtime.on_event(action)
+        elif type(action) is transitions.ReserveBudget:
+            self._account.request_reservation()
+        elif type(action) is transitions.FollowAnnouncement:
+            self._follow_announcement(action)
+        elif type(action) is transitions.ReplayGap:
+            self._replay.report_gap()
+        else:
+            self._link.perform_command(action)
 
     def request_reservation(self) -> None:
         self._account.request_reservation()

@@ -58,6 +58,10 @@ def _find_slowest_phase(slot: PendingSlot, edge_latency_ms: int, now_s: float) -
     return Outcome.LINK.value if link_excess_s > board_excess_s else Outcome.BOARD.value
 
 
+def encode_request(header: RequestHeader, body: bytes) -> bytes:
+    return REQUEST_STRUCT.pack(*header) + body
+
+
 @declare_fields
 class Window(FlatObject):
     """The outcomes of a primary session's releases during about a second."""
@@ -88,6 +92,8 @@ class EdgeSession(FlatObject):
     """Sends nothing from the frame path but a `Release`. A session whose `epoch` is 0 is a standby."""
 
     _budget: Budget
+    _actions: list[Action]
+    number: int
     epoch: int
     # As the edge's latest reply stated them.
     edge_state: int
@@ -175,8 +181,11 @@ class EdgeSession(FlatObject):
 
     def send_heartbeat(self, now_s: float) -> int:
         """Ask for a reply, and present the grant if the edge has not acknowledged it. Return the sequence number."""
-        body = b"" if self.is_covered else encode_message(self._budget.grant)
+        body = b"" if self.is_covered else self._encode_grant()
         return self.send_control_message(Kind.HEARTBEAT, body, now_s)
+
+    def _encode_grant(self) -> bytes:
+        return encode_message(self._budget.grant)
 
     def send_control_message(self, kind: Kind, body: bytes, now_s: float) -> int:
         self._send_request(self.start_control_message(kind, now_s), body)
@@ -195,7 +204,7 @@ class EdgeSession(FlatObject):
         return RequestHeader(kind, self._heartbeat_sequence, 0, 0, 0, 0, self.epoch, 0, self.address_token, 0, 0, 0)
 
     def _send_request(self, header: RequestHeader, body: bytes) -> None:
-        self._actions.append(SendDatagram(REQUEST_STRUCT.pack(*header) + body, self.number))
+        self._actions.append(SendDatagram(encode_request(header, body), self.number))
 
     def is_heartbeat_due(self, now_s: float) -> bool:
         """A session whose releases are answered needs none."""

@@ -40,6 +40,9 @@ _MAX_AVOIDANCE_S = 600.0
 
 @declare_fields
 class MovePolicy(FlatObject):
+    trial: Trial | None
+    _target_key: int | None  # of the request to move that the device follows
+    _is_searching: bool
     _fault_expires_at_s: float
     _max_late_count: int
     _late_window_count: int
@@ -49,13 +52,13 @@ class MovePolicy(FlatObject):
     def __init__(self, actions: list[Action], rank: float) -> None:
         """`rank` is uniform in [0, 1) across devices. Those of a lower rank leave a late edge first."""
         self._actions = actions
-        self.trial: Trial | None = None
+        self.trial = None
         self._fault = ""  # why the device must leave its edge
         self._fault_expires_at_s = -math.inf
         self._max_late_count = _MIN_LATE_WINDOW_COUNT + int(
             rank * (_MAX_LATE_WINDOW_COUNT - _MIN_LATE_WINDOW_COUNT + 1)
         )
-        self._target_key: int | None = None  # of the request to move that the device follows
+        self._target_key = None
         self._is_target_admitted = False  # the standby was opened for that request, so its edge has spare capacity
         self._hold_off_ends_s = dict.fromkeys(State, -math.inf)
         self._avoidances: dict[int, tuple[float, float]] = {}  # by edge key: the end and the duration
@@ -70,7 +73,7 @@ class MovePolicy(FlatObject):
     def has_no_cause(self, primary: EdgeSession, now_s: float) -> bool:
         """Return True only if an idle policy would stay so."""
         return (
-            primary.silent_since_s == math.inf
+            now_s < primary.silent_since_s + max(primary.timeout_s, MIN_SILENCE_S)
             and primary.edge_state < EdgeState.SHEDDING
             and now_s >= self._fault_expires_at_s
             and self._unserved_window_count < _MIN_UNSERVED_WINDOW_COUNT
@@ -140,6 +143,9 @@ class MovePolicy(FlatObject):
         """End a trial that has failed or lost its cause, and return the one that runs from now on."""
         if self.is_idle and self.has_no_cause(primary, now_s):
             return None
+        return self._revise_trial(primary, standby, now_s)
+
+    def _revise_trial(self, primary: EdgeSession, standby: EdgeSession | None, now_s: float) -> Trial | None:
         trial = self.trial
         if trial:
             trial.score_probes(now_s)

@@ -6,6 +6,7 @@ from dpsplit.device.frames import Reason
 from dpsplit.device.pending_slot import PendingSlot
 from dpsplit.device.session_pair import SessionPair
 from dpsplit.device.transitions import Action
+from dpsplit.flat_objects import FlatObject, declare_fields
 from dpsplit.protocol.datagrams import DEADLINE_MS, Status
 
 # A reply must arrive this long after the capture. The rest of the deadline is for the delivery of the result.
@@ -13,15 +14,18 @@ REPLY_TIMEOUT_S = DEADLINE_MS / 1000 - 0.004
 _REFUSAL_REASONS = {status.value: Reason[f"REFUSED_{status.name}"] for status in Status if status is not Status.OK}
 
 
-class OffloadQueue:
+@declare_fields
+class OffloadQueue(FlatObject):
     """Gives exactly one outcome for each slot added, in order, by its own timer if no reply arrives."""
 
-    __slots__ = ("_actions", "_sessions", "slots")
+    _sessions: SessionPair
+    _actions: list[Action]
+    slots: list[PendingSlot]
 
     def __init__(self, sessions: SessionPair, actions: list[Action]) -> None:
         self._sessions = sessions
         self._actions = actions
-        self.slots: list[PendingSlot] = []
+        self.slots = []
 
     def add_slot(self, slot: PendingSlot, now_s: float) -> None:
         self.slots.append(slot)
@@ -48,7 +52,7 @@ class OffloadQueue:
         for slot in self.slots:
             if slot.sequence == sequence and slot.is_sent and slot.timer_s < math.inf:
                 if status:
-                    slot.reason = _REFUSAL_REASONS.get(status, Reason.REFUSED_MALFORMED)
+                    slot.reason = self._get_refusal_reason(status)
                 elif now_s > slot.timeout_at_s:
                     slot.reason = Reason.TIMEOUT
                 else:
@@ -65,6 +69,9 @@ class OffloadQueue:
                 slot.reason = Reason.OFFLOADING_STOPPED
                 slot.timer_s = math.inf
         self._deliver_outcomes()
+
+    def _get_refusal_reason(self, status: int) -> Reason:
+        return _REFUSAL_REASONS.get(status, Reason.REFUSED_MALFORMED)
 
     def _send_slot(self, slot: PendingSlot, now_s: float) -> None:
         slot.mark_sent(now_s)

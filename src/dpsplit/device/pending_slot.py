@@ -32,17 +32,24 @@ class PendingSlot(FlatObject):
     is_hedged: bool
     is_retried: bool  # in the owner's session
     is_scored: bool  # it is in the owner's window, or was sent too late to belong there
+    incarnation: int
+    model_version: int | None
+    reason: Reason | None
+    release: Release | None
+    reply: bytes | None
+    owner: "EdgeSession | None"  # the session that got it first, and counts it
+    hedge: "EdgeSession | None"  # another session whose reply is awaited
 
     def __init__(self, frame_index: int, incarnation: int, model_version: int | None) -> None:
         self.frame_index = frame_index
         self.timer_s = math.inf
         self.incarnation = incarnation
         self.model_version = model_version
-        self.reason: Reason | None = None
-        self.release: Release | None = None
-        self.reply: bytes | None = None
-        self.owner: EdgeSession | None = None  # the session that got it first, and counts it
-        self.hedge: EdgeSession | None = None  # another session whose reply is awaited
+        self.reason = None
+        self.release = None
+        self.reply = None
+        self.owner = None
+        self.hedge = None
 
     def mark_sent(self, now_s: float) -> None:
         self.is_sent = True

@@ -59,10 +59,16 @@ _SHEDDING_STATE = EdgeState.SHEDDING.value
 
 @declare_fields
 class SessionPair(FlatObject):
+    _actions: list[Action]
+    _log: ReleaseLog
     policy: MovePolicy
+    _trial: Trial | None  # the policy's
     primary: EdgeSession | None
     standby: EdgeSession | None
     backoff: OverloadBackoff | None  # once the primary's edge has refused a release
+    # The releases that their owner has not answered, in order: before the session's timeout, and after it.
+    pending: list[PendingSlot]
+    overdue: list[PendingSlot]
     is_stopped: bool
     # As the primary's edge has announced them.
     _latest_version: int
@@ -76,14 +82,13 @@ class SessionPair(FlatObject):
         self._log = log
         self._actions = actions
         self.policy = MovePolicy(actions, rank=random.random())
-        self._trial: Trial | None = None  # the policy's
+        self._trial = None
         self.primary = None
         self.standby = None
         self.backoff = None
         self._epoch = 0
-        # The releases that their owner has not answered, in order: before the session's timeout, and after it.
-        self.pending: list[PendingSlot] = []
-        self.overdue: list[PendingSlot] = []
+        self.pending = []
+        self.overdue = []
         self._hedge_credit = _MAX_HEDGE_CREDIT
         self._check_at_s = math.inf
         self.timer_s = math.inf
@@ -137,7 +142,9 @@ class SessionPair(FlatObject):
         if primary is None:
             return
         slot.owner = primary
-        self.count_first_transmission(slot, primary, now_s)
+        slot.transmission_count = 1
+        slot.is_scored = now_s >= slot.deadline_s
+        self.timer_s = min(self.timer_s, now_s + primary.timeout_s)
         primary.send_release(slot, primary.epoch, now_s)
         if self._trial:
             self._probe_with_release(self._trial, slot, now_s)
@@ -147,11 +154,6 @@ class SessionPair(FlatObject):
         primary = self.primary
         if primary is not None:
             primary.count_outcome(outcome)
-
-    def count_first_transmission(self, slot: PendingSlot, primary: EdgeSession, now_s: float) -> None:
-        slot.transmission_count = 1
-        slot.is_scored = now_s >= slot.deadline_s
-        self.timer_s = min(self.timer_s, now_s + primary.timeout_s)
 
     def receive_reply(self, number: int, header: ReplyHeader, now_s: float) -> bool:
         """Return whether the reply decides a release's outcome.
@@ -212,19 +214,28 @@ class SessionPair(FlatObject):
         is_decided = is_release and self._settle_release(number, header, now_s)
         trial = self._trial
         if trial:
-            is_served = header.status in (_OK_STATUS, _STOPPED_STATUS)
-            if session and session is self.standby:
-                trial.has_standby_answered = True
-                is_served = is_served and self.policy.accepts_edge_state(header.edge_state)
-            trial.record_reply(Request(number, is_release, header.sequence), now_s, is_served=is_served)
+            self._record_probe_reply(trial, number, session, header, now_s)
         if trial or header.edge_state >= _SHEDDING_STATE:
             self.run_timers(now_s)
         elif self.primary:
             self._update_timer(self.primary)
         return is_decided
 
+    def _record_probe_reply(
+        self, trial: Trial, number: int, session: EdgeSession | None, header: ReplyHeader, now_s: float
+    ) -> None:
+        is_served = header.status in (_OK_STATUS, _STOPPED_STATUS)
+        if session and session is self.standby:
+            trial.has_standby_answered = True
+            is_served = is_served and self.policy.accepts_edge_state(header.edge_state)
+        trial.record_reply(Request(number, header.kind == _RELEASE_KIND, header.sequence), now_s, is_served=is_served)
+
     def _find_release(self, sequence: int) -> PendingSlot | None:
-        return next((slot for slot in (*self.pending, *self.overdue) if slot.sequence == sequence), None)
+        for slots in (self.pending, self.overdue):
+            for slot in slots:
+                if slot.sequence == sequence:
+                    return slot
+        return None
 
     def _settle_release(self, number: int, header: ReplyHeader, now_s: float) -> bool:
         is_served = header.status == _OK_STATUS
@@ -258,7 +269,7 @@ class SessionPair(FlatObject):
         self._trial = trial
         if trial or primary.silent_since_s < math.inf:
             primary.is_usual = False
-        if self.standby and self.policy.should_promote(primary, now_s):
+        if trial and self.standby and self.policy.should_promote(primary, now_s):
             self._promote_standby(self.policy.describe_departure(primary, now_s), now_s)
             self.run_timers(now_s)
             return
@@ -302,10 +313,7 @@ class SessionPair(FlatObject):
         return _STEADY_CHECK_INTERVAL_S if is_idle and standby.silent_since_s == math.inf else _CHECK_INTERVAL_S
 
     def _update_timer(self, primary: EdgeSession) -> None:
-        self.set_timer(primary, self.pending[0].sent_at_s if self.pending else math.inf)
-
-    def set_timer(self, primary: EdgeSession, oldest_sent_at_s: float) -> None:
-        """Take the time of the oldest release that is neither answered nor overdue."""
+        oldest_sent_at_s = self.pending[0].sent_at_s if self.pending else math.inf
         self.timer_s = min(self._check_at_s, oldest_sent_at_s + primary.timeout_s)
 
     def _expire_releases(self, primary: EdgeSession, now_s: float) -> None:

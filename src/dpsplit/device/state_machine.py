@@ -5,7 +5,7 @@ release enters only the `ReleaseLog`, for as long as that has room. Pixels enter
 `SlotDue.get_cells`, which reaches the mechanism and nothing else. Whether that value is None changes only the payload:
 every header, size, cost, outcome and transmission time is the same.
 
-The objects are flat (`flat_objects`), so a simulation can compile the steps of a healthy link, which append no action.
+The objects are flat (`flat_objects`), so a simulation can compile the methods that each frame needs.
 """
 
 import ctypes
@@ -50,7 +50,10 @@ _REPLY_HEADER_BYTES = REPLY_STRUCT.size
 class DeviceStateMachine(FlatObject):
     """After each input, the driver performs the actions in order, and gives `TimerExpired` at `timer_s`."""
 
+    _actions: list[transitions.Action]
+    model: transitions.ModelLoaded
     budget: Budget
+    queue: OffloadQueue
     sessions: SessionPair
     log: ReleaseLog
     _bucket: TokenBucket
@@ -69,8 +72,13 @@ class DeviceStateMachine(FlatObject):
     _reserve_check_phase: int
     _max_gap_s: float
     _slot_at_s: float
+    _next_slot_s: float
+    _quiet_until_s: float
     _released_at_s: float
     _idle_reported_at_s: float
+    _idle_reason: Reason
+    latest_slot: PendingSlot
+    training_times_s: list[float]  # the earliest time of each frame that the trainer still needs
     # The latest arguments of `NoiseController.choose_cost`.
     _max_cost: int
     _remaining_budget: int
@@ -80,7 +88,7 @@ class DeviceStateMachine(FlatObject):
     def __init__(
         self, model: transitions.ModelLoaded, limits: SpendingLimits, *, is_recorded: bool, now_s: float
     ) -> None:
-        self._actions: list[transitions.Action] = []
+        self._actions = []
         self.budget = Budget(limits, fps=limits.fps, is_recorded=is_recorded)
         self.log = ReleaseLog(fps=limits.fps, is_enabled=not is_recorded)
         self.sessions = SessionPair(self.budget, self.log, self._actions)
@@ -105,7 +113,7 @@ class DeviceStateMachine(FlatObject):
         self._idle_reported_at_s = now_s
         self._idle_reason = Reason.STARTING
         self.latest_slot = PendingSlot(-1, 0, None)
-        self.training_times_s: list[float] = []  # the earliest time of each frame that the trainer still needs
+        self.training_times_s = []
 
     @property
     def timer_s(self) -> float:
@@ -136,6 +144,9 @@ class DeviceStateMachine(FlatObject):
             self._run_timers(self.now_s)
         else:
             self._handle_control_input(event, self.now_s)
+        return self.take_actions()
+
+    def take_actions(self) -> list[transitions.Action]:
         actions = self._actions.copy()
         self._actions.clear()
         return actions
@@ -233,13 +244,7 @@ class DeviceStateMachine(FlatObject):
         self.latest_slot = slot
         slot.reason = self.charge_slot(slot, due)
         if slot.reason is None or slot.reason is Reason.RATE_LIMITED:
-            arguments = {
-                "max_cost": self._max_cost,
-                "remaining_budget": self._remaining_budget,
-                "remaining_frame_count": self._remaining_frame_count,
-                "is_unanswered": self._is_unanswered,
-            }
-            self._actions.append(CostChosen(arguments, slot.cost))
+            self._report_cost(slot)
         if slot.reason is None:
             self._create_release(slot, due)
             if self.sessions.primary is None:  # only its replay will leave
@@ -255,6 +260,15 @@ class DeviceStateMachine(FlatObject):
             self._actions.append(transitions.ReserveBudget())
         if self.training_times_s and self.training_times_s[0] <= now_s:
             del self.training_times_s[0]
+
+    def _report_cost(self, slot: PendingSlot) -> None:
+        arguments = {
+            "max_cost": self._max_cost,
+            "remaining_budget": self._remaining_budget,
+            "remaining_frame_count": self._remaining_frame_count,
+            "is_unanswered": self._is_unanswered,
+        }
+        self._actions.append(CostChosen(arguments, slot.cost))
 
     def needs_reservation(self, slot: PendingSlot) -> bool:
         is_check_due = slot.sequence % self._reserve_check_interval == self._reserve_check_phase
@@ -290,20 +304,6 @@ class DeviceStateMachine(FlatObject):
         """Return the array for the payload of a charged slot. The log's clock runs while the board is suspended."""
         time_s = due.captured_at_s + self.budget.suspended_s
         return self.log.add_release(slot, size_bytes, time_s, self.sessions.primary is not None)
-
-    def is_release_certain(self, due: SlotDue) -> bool:
-        """Return True only if `charge_slot` would charge a live source's slot. Calling it changes no later decision."""
-        backoff = self.sessions.backoff
-        return (
-            due.frame_index > self._frame_index
-            and due.captured_at_s >= self._first_capture_s
-            and due.timestamp_s >= self._timestamp_s
-            and self.now_s <= due.send_at_s + MAX_SLOT_DELAY_S
-            and not (self._is_recorded or self.log.needs_alert)
-            and self._find_obstacle(due.frame_index) is None
-            and (backoff is None or backoff.has_recovered(self.now_s))
-            and self._bucket.add_frame(due.timestamp_s) >= self.budget.min_cost
-        )
 
     def charge_slot(self, slot: PendingSlot, due: SlotDue) -> Reason | None:
         """Choose the cost of the slot's release, spend it and fill the slot's header, or return why it has none."""
@@ -362,13 +362,18 @@ class DeviceStateMachine(FlatObject):
         if len(plaintext) < _REPLY_HEADER_BYTES:
             return
         header = ReplyHeader._make(REPLY_STRUCT.unpack_from(plaintext))
-        if not self.sessions.receive_reply(datagram.session_number, header, self.now_s):
+        self._receive_reply(datagram.session_number, header, plaintext[_REPLY_HEADER_BYTES:])
+
+    def _receive_reply(self, session_number: int, header: ReplyHeader, body: bytes) -> None:
+        if not self.sessions.receive_reply(session_number, header, self.now_s):
             return
-        body = plaintext[_REPLY_HEADER_BYTES:]
         object_score = get_activity(body)
         if self.observe_reply(header, object_score):
-            self._actions.append(ScoresObserved({"object_score": object_score}, header.sequence))
+            self._report_score(object_score, header.sequence)
         self.queue.receive_reply(header.sequence, header.status, body, self.now_s)
+
+    def _report_score(self, object_score: float, sequence: int) -> None:
+        self._actions.append(ScoresObserved({"object_score": object_score}, sequence))
 
     def observe_reply(self, header: ReplyHeader, object_score: float) -> bool:
         """Return whether the controller has taken the score, which it does from the newest served release."""
@@ -378,14 +383,12 @@ class DeviceStateMachine(FlatObject):
         self.controller.observe_scores(object_score=object_score)
         return True
 
-    def is_idle_report_due(self) -> bool:
-        due_at_s = max(self._released_at_s + self._max_gap_s, self._idle_reported_at_s + _IDLE_REPORT_INTERVAL_S)
-        return self.now_s > due_at_s
-
     def _report_idle_reason(self) -> None:
-        now_s = self.now_s
-        if self.is_idle_report_due():
-            self._idle_reported_at_s = now_s
-            reason = NO_VIDEO_REASON if now_s > self._slot_at_s + self._max_gap_s else self._idle_reason
+        due_at_s = max(self._released_at_s + self._max_gap_s, self._idle_reported_at_s + _IDLE_REPORT_INTERVAL_S)
+        if self.now_s > due_at_s:
+            self._idle_reported_at_s = self.now_s
             if self.sessions.primary:
-                self.sessions.primary.send_control_message(Kind.IDLE_REASON, reason.encode(), now_s)
+                self.sessions.primary.send_control_message(Kind.IDLE_REASON, self._encode_idle_reason(), self.now_s)
+
+    def _encode_idle_reason(self) -> bytes:
+        return (NO_VIDEO_REASON if self.now_s > self._slot_at_s + self._max_gap_s else self._idle_reason).encode()

@@ -1,67 +1,71 @@
 """Compiles the methods of flat objects (`dpsplit.flat_objects`) from their own source, with Numba.
 
-In compiled code, a flat object is a pointer to the memory that the interpreter uses too. A method, a property or a
-function of this package is compiled when a compiled caller needs it. Integers have 64 bits there, and an error message
-has no values. Attribute access through None is not checked, so a caller must test for it.
+A method, a property or a function of this package is compiled when a compiled caller needs it. It works on the objects
+that the interpreter uses too (`compiled_objects`). Integers have 64 bits there, and an error message has no values.
+
+Compiled code calls the interpreter for a constructor, for a method of any other class, for a method that is marked with
+`interpret_function`, and for a method of `dpsplit.device` that Numba cannot compile. The device's rare paths can
+therefore use all of Python. The result's type is then that of the annotation. This module logs each such method at the
+debug level, with Numba's reason.
 """
 
 import ast
-import ctypes
+import enum
 import functools
 import inspect
+import logging
 import operator
 import struct
 import textwrap
 from collections.abc import Callable
-from types import FunctionType
-from typing import Any
+from types import FunctionType, ModuleType
+from typing import Any, TypeVar
 
 import numba
 import numpy as np
-from llvmlite import ir
 from numba import extending, types
-from numba.core import cgutils, imputils
+from numba.core import cgutils, errors, imputils
 from numba.core.typing import templates
-from numba.np import arrayobj
 
-from dpsplit.flat_objects import ADDRESS_SUFFIX, ArrayOf, FlatObject, FlatT
+from dpsplit.flat_objects import FlatObject
+from dpsplit.simulation import compiled_objects
+from dpsplit.simulation.compiled_objects import INTEGER, ListType, ObjectType, define_intrinsic, lower_builtin
 
 _OPTIONS: dict[str, Any] = {"error_model": "numpy", "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
-_BYTE_POINTER = ir.IntType(8).as_pointer()
-_INTEGER = ir.IntType(64)
-# Numba would convert a sum of signed and unsigned integers to a float, so both kinds are signed there.
-_SCALAR_TYPES = {
-    ctypes.c_int64: types.int64,
-    ctypes.c_uint64: types.int64,
-    ctypes.c_uint32: types.uint32,
-    ctypes.c_double: types.float64,
-    ctypes.c_bool: types.boolean,
-}
+_DEVICE_PACKAGE_PREFIX = "dpsplit.device."
 
-# Numba's decorators have no types, or those of the code generator and not of its result.
-_Decorator = Callable[[Callable[..., Any]], Callable[..., Any]]
-_define_intrinsic: _Decorator = extending.intrinsic
-_lower_getattr: Callable[..., _Decorator] = extending.lower_getattr_generic
-_lower_setattr: Callable[..., _Decorator] = extending.lower_setattr_generic
-_lower_builtin: Callable[..., _Decorator] = extending.lower_builtin
+_FunctionT = TypeVar("_FunctionT", bound=Callable[..., Any])
+_lower_getattr: Callable[..., Callable[[_FunctionT], _FunctionT]] = extending.lower_getattr_generic
 
 _replacements: dict[Callable[..., Any], Any] = {}
+_interpreted_functions: set[Callable[..., Any]] = set()
+_unfinished_functions: set[Callable[..., Any]] = set()  # a recursive call is interpreted
+_logger = logging.getLogger(__name__)
 
 
-class _ObjectType(types.Type):
-    def __init__(self, flat_class: type[FlatObject]) -> None:
-        self.flat_class = flat_class
-        super().__init__(f"{flat_class.__module__}.{flat_class.__name__}")
+def replace_function(function: Callable[..., Any], replacement: Callable[..., Any]) -> None:
+    """Make compiled code call `replacement` in place of `function`."""
+    _replacements[function] = replacement
 
 
-@extending.register_model(_ObjectType)
-class _ObjectModel(extending.models.PrimitiveModel):
-    def __init__(self, manager: Any, object_type: _ObjectType) -> None:
-        super().__init__(manager, object_type, _BYTE_POINTER)
+def interpret_function(method: _FunctionT) -> _FunctionT:
+    """Make compiled code call `method` in the interpreter."""
+    _interpreted_functions.add(method)
+    return method
+
+
+def _is_object_class(value: object) -> bool:
+    """Numba itself handles the package's named tuples and exceptions."""
+    is_own_class = isinstance(value, type) and value.__module__.startswith("dpsplit.")
+    return is_own_class and not issubclass(value, tuple | BaseException | enum.Enum)  # type: ignore[arg-type]
 
 
 class _SourceAdapter(ast.NodeTransformer):
     """Replaces what Numba cannot compile, or compiles to slow code. A call's result stays the same."""
+
+    def __init__(self, function: FunctionType) -> None:
+        self.namespace = dict(function.__globals__)
+        self._local_names = function.__code__.co_varnames
 
     def visit_FunctionDef(self, node: ast.FunctionDef) -> ast.AST:
         node.decorator_list = []
@@ -71,15 +75,77 @@ class _SourceAdapter(ast.NodeTransformer):
         node.args.kw_defaults = []
         for argument in node.args.args:
             argument.annotation = None
-        return self.generic_visit(node)
+        node.body = [self.visit(statement) for statement in node.body]
+        return node
 
     def visit_Attribute(self, node: ast.Attribute) -> ast.AST:
         if node.attr == "sort":
             node.attr = "sort_by_ranks"  # of `compiled_library`, since Numba's own method cannot be overloaded
-        return self.generic_visit(node)
+        return self._adapt_name(node)
+
+    def visit_Name(self, node: ast.Name) -> ast.AST:
+        return self.define_global(compiled_objects.get_type) if node.id == "type" else self._adapt_name(node)
+
+    def visit_Call(self, node: ast.Call) -> ast.AST:
+        callee = self._find_global(node.func)
+        if not _is_object_class(callee):
+            return self.generic_visit(node)
+        keywords = tuple(str(keyword.arg) for keyword in node.keywords)
+        arguments = [self.visit(argument) for argument in (*node.args, *(keyword.value for keyword in node.keywords))]
+        return self.build_call(compiled_objects.build_call(callee, ObjectType(callee), keywords), arguments)
+
+    def visit_Constant(self, node: ast.Constant) -> ast.AST:
+        return self._build_constant(node.value) if node.value is None or isinstance(node.value, bytes) else node
 
     def visit_JoinedStr(self, node: ast.JoinedStr) -> ast.AST:
-        return ast.copy_location(ast.Constant(ast.unparse(node)[2:-1]), node)
+        return ast.Constant(ast.unparse(node)[2:-1])
+
+    def visit_Raise(self, node: ast.Raise) -> ast.AST:
+        if isinstance(node.exc, ast.Call):  # the class stays a name
+            node.exc.args = [self.visit(argument) for argument in node.exc.args]
+        return node
+
+    def define_global(self, value: object) -> ast.Name:
+        name = f"_global_{len(self.namespace)}"
+        self.namespace[name] = value
+        return ast.Name(name, ast.Load())
+
+    def build_call(self, call_function: object, arguments: list[ast.expr]) -> ast.Call:
+        return ast.Call(self.define_global(call_function), [ast.Tuple(arguments, ast.Load())], [])
+
+    def _build_constant(self, value: object) -> ast.AST:
+        return ast.Call(self.define_global(compiled_objects.build_constant(value)), [], [])
+
+    def _find_global(self, node: ast.expr) -> Any:
+        if isinstance(node, ast.Name) and node.id not in self._local_names:
+            return self.namespace.get(node.id)
+        if isinstance(node, ast.Attribute):
+            parent = self._find_global(node.value)
+            if isinstance(parent, ModuleType | enum.EnumType | enum.IntEnum):
+                return getattr(parent, node.attr)
+        return None
+
+    def _adapt_name(self, node: ast.expr) -> ast.AST:
+        value = self._find_global(node)
+        if (isinstance(value, int) and isinstance(node, ast.Attribute)) or isinstance(value, enum.IntEnum):
+            return ast.Constant(int(value))
+        if isinstance(value, enum.Enum) or _is_object_class(value):
+            return self._build_constant(value)
+        if isinstance(value, FunctionType) and value.__module__.startswith("dpsplit."):
+            return self.define_global(compile_function(value))
+        return self.generic_visit(node)
+
+
+def _parse_function(function: FunctionType) -> Any:
+    lines, line_number = inspect.getsourcelines(function)
+    return ast.increment_lineno(ast.parse(textwrap.dedent("".join(lines))), line_number - 1)
+
+
+def _define_function(function: FunctionType, tree: Any, adapter: _SourceAdapter) -> Any:
+    definitions: dict[str, Any] = {}
+    code = compile(ast.fix_missing_locations(tree), function.__code__.co_filename, "exec")
+    exec(code, adapter.namespace, definitions)
+    return numba.njit(**_OPTIONS)(definitions[function.__name__])
 
 
 @functools.cache
@@ -88,150 +154,105 @@ def compile_function(function: Callable[..., Any]) -> Any:
     function = _replacements.get(function, function)
     if not isinstance(function, FunctionType):
         return function
-    lines, line_number = inspect.getsourcelines(function)
-    tree = ast.increment_lineno(_SourceAdapter().visit(ast.parse(textwrap.dedent("".join(lines)))), line_number - 1)
-    namespace = dict(function.__globals__)
-    for name in function.__code__.co_names:
-        callee = namespace.get(name)
-        if isinstance(callee, FunctionType) and callee is not function and callee.__module__.startswith("dpsplit."):
-            namespace[name] = compile_function(callee)
-    definitions: dict[str, Any] = {}
-    exec(compile(tree, function.__code__.co_filename, "exec"), namespace, definitions)
-    return numba.njit(**_OPTIONS)(definitions[function.__name__])
+    adapter = _SourceAdapter(function)
+    return _define_function(function, adapter.visit(_parse_function(function)), adapter)
 
 
-def replace_function(function: Callable[..., Any], replacement: Callable[..., Any]) -> None:
-    """Make compiled code call `replacement` in place of `function`."""
-    _replacements[function] = replacement
+@functools.cache
+def _compile_stub(function: FunctionType, callee: Callable[..., Any]) -> Any:
+    """Return a compiled function with the signature of `function`, which calls `callee` in the interpreter."""
+    tree = _parse_function(function)
+    definition = tree.body[0]
+    keywords = tuple(argument.arg for argument in definition.args.kwonlyargs)
+    definition.body = []
+    adapter = _SourceAdapter(function)
+    adapter.visit(tree)
+    result_type = compiled_objects.convert_annotation(function.__annotations__["return"])
+    arguments: list[ast.expr] = [ast.Name(argument.arg, ast.Load()) for argument in definition.args.args]
+    call_function = compiled_objects.build_call(callee, result_type, keywords)
+    definition.body = [ast.Return(adapter.build_call(call_function, arguments))]
+    return _define_function(function, tree, adapter)
 
 
-def _convert_type(field_type: Any) -> Any:
-    if isinstance(field_type, ArrayOf):
-        item_type = field_type.item_type
-        holds_objects = isinstance(item_type, type) and issubclass(item_type, FlatObject)
-        dtype = _ObjectType(item_type) if holds_objects else numba.from_dtype(np.dtype(item_type))
-        return types.Array(dtype, field_type.dimension_count, "C")
-    if issubclass(field_type, ctypes.Array):
-        return types.Array(_SCALAR_TYPES[field_type._type_], 1, "C")
-    return _ObjectType(field_type) if issubclass(field_type, FlatObject) else _SCALAR_TYPES[field_type]
+def _type_call(context: Any, object_type: ObjectType, name: str, arguments: Any, keywords: Any) -> tuple[Any, Any]:
+    """Return the dispatcher's type and the signature for a call of a method or of a property."""
+    member = getattr(object_type.python_class, name)
+    function: Any = member.fget if isinstance(member, property) else member
+    arguments = (object_type, *map(types.unliteral, arguments))
+    keywords = {keyword: types.unliteral(value) for keyword, value in keywords.items()}
+    is_interpreted = function in _interpreted_functions or function in _unfinished_functions
+    if issubclass(object_type.python_class, FlatObject) and not is_interpreted:
+        _unfinished_functions.add(function)
+        try:
+            dispatcher_type = numba.typeof(compile_function(function))
+            return dispatcher_type, dispatcher_type.get_call_type(context, arguments, keywords)
+        except (errors.NumbaError, errors.UnsupportedBytecodeError) as error:
+            if function in _replacements or not function.__module__.startswith(_DEVICE_PACKAGE_PREFIX):
+                raise
+            _logger.debug("%s is interpreted: %s", function.__qualname__, error)
+        finally:
+            _unfinished_functions.remove(function)
+    dispatcher_type = numba.typeof(_compile_stub(function, member if member is function else _build_getter(name)))
+    return dispatcher_type, dispatcher_type.get_call_type(context, arguments, keywords)
 
 
-def _lower_call(dispatcher_type: Any, context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+_build_getter = functools.cache(operator.attrgetter)
+
+
+def _lower_call(name: str, context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+    dispatcher_type, signature = _type_call(context.typing_context, signature[0], name, signature[1:], {})
     call = context.get_function(dispatcher_type, signature)
     context.add_linking_libs(call.libs)
     return imputils.impl_ret_new_ref(context, builder, signature.return_type, call(builder, arguments))
 
 
 @functools.cache
-def _build_method_type(object_type: _ObjectType, name: str) -> Any:
-    dispatcher_type = numba.typeof(compile_function(getattr(object_type.flat_class, name)))
-
+def _build_method_type(object_type: ObjectType, name: str) -> Any:
     class MethodTemplate(templates.AbstractTemplate):
         key = (object_type, name)
 
         def generic(self, arguments: Any, keywords: Any) -> Any:
-            arguments = (object_type, *map(types.unliteral, arguments))
-            keywords = {keyword: types.unliteral(value) for keyword, value in keywords.items()}
-            return dispatcher_type.get_call_type(self.context, arguments, keywords).as_method()
+            if isinstance(object_type, ListType):
+                result_type = compiled_objects.find_list_result_type(object_type, name)
+                return templates.signature(result_type, *arguments, recvr=object_type)
+            return _type_call(self.context, object_type, name, arguments, keywords)[1].as_method()
 
-    lower_method = functools.partial(_lower_call, dispatcher_type)
-    _lower_builtin(MethodTemplate.key, object_type, types.VarArg(types.Any))(lower_method)
+    def lower_method(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        if isinstance(object_type, ListType):
+            values = zip(signature.args, arguments, strict=True)
+            return compiled_objects.lower_call(context, builder, getattr(list, name), signature.return_type, values)
+        return _lower_call(name, context, builder, signature.args, arguments)
+
+    lower_builtin(MethodTemplate.key, object_type, types.VarArg(types.Any))(lower_method)
     return types.BoundFunction(MethodTemplate, object_type)
-
-
-def _type_property(context: Any, object_type: _ObjectType, name: str) -> tuple[Any, Any]:
-    dispatcher_type = numba.typeof(compile_function(getattr(object_type.flat_class, name).fget))
-    return dispatcher_type, dispatcher_type.get_call_type(context, (object_type,), {})
 
 
 @templates.infer_getattr
 class _ObjectAttributes(templates.AttributeTemplate):
-    key = _ObjectType
+    key: Any = ObjectType
 
-    def generic_resolve(self, object_type: _ObjectType, name: str) -> Any:  # type: ignore[override]
-        flat_class = object_type.flat_class
-        if name in flat_class.field_types:
-            return _convert_type(flat_class.field_types[name])
-        if isinstance(getattr(flat_class, name, None), property):
-            return _type_property(self.context, object_type, name)[1].return_type
-        return _build_method_type(object_type, name) if hasattr(flat_class, name) else None
-
-
-def _locate_field(builder: Any, object_type: _ObjectType, value: Any, name: str, item_type: Any) -> Any:
-    flat_class = object_type.flat_class
-    field = getattr(flat_class, name + ADDRESS_SUFFIX, None) or getattr(flat_class, name)
-    return builder.bitcast(builder.gep(value, [_INTEGER(field.offset)]), item_type.as_pointer())
+    def generic_resolve(self, object_type: ObjectType, name: str) -> Any:  # type: ignore[override]
+        member = getattr(object_type.python_class, name, None)
+        if isinstance(member, property):
+            return _type_call(self.context, object_type, name, (), {})[1].return_type
+        if isinstance(member, FunctionType) or (member and isinstance(object_type, ListType)):
+            return _build_method_type(object_type, name)
+        return compiled_objects.find_attribute_type(object_type, name)
 
 
-@_lower_getattr(_ObjectType)
-def _load_attribute(context: Any, builder: Any, object_type: _ObjectType, value: Any, name: str) -> Any:
-    field_type = object_type.flat_class.field_types.get(name)
-    if field_type is None:
-        dispatcher_type, signature = _type_property(context.typing_context, object_type, name)
-        return _lower_call(dispatcher_type, context, builder, signature, [value])
-    value_type = _convert_type(field_type)
-    if not isinstance(value_type, types.Array):
-        pointer = _locate_field(builder, object_type, value, name, context.get_data_type(value_type))
-        return context.unpack_value(builder, value_type, pointer)
-    item_type = context.get_data_type(value_type.dtype)
-    if isinstance(field_type, ArrayOf):
-        pointer = _locate_field(builder, object_type, value, name, _INTEGER)
-        address, *shape = (builder.load(builder.gep(pointer, [_INTEGER(i)])) for i in range(1 + value_type.ndim))
-        data = builder.inttoptr(address, item_type.as_pointer())
-    else:
-        data = _locate_field(builder, object_type, value, name, item_type)
-        shape = [_INTEGER(field_type._length_)]
-    item_size = _INTEGER(context.get_abi_sizeof(item_type))
-    strides = [item_size]
-    for length in shape[:0:-1]:
-        strides.insert(0, builder.mul(strides[0], length))
-    array = context.make_array(value_type)(context, builder)
-    arrayobj.populate_array(array, data, shape, strides, item_size, None)
-    return array._getvalue()
+@templates.infer_getattr
+class _ListAttributes(_ObjectAttributes):
+    key = ListType
 
 
-@_lower_setattr(_ObjectType)
-def _store_attribute(context: Any, builder: Any, signature: Any, arguments: Any, name: str) -> None:
-    object_type, value_type = signature.args
-    field_type = _SCALAR_TYPES[object_type.flat_class.field_types[name]]  # the interpreter alone assigns the others
-    pointer = _locate_field(builder, object_type, arguments[0], name, context.get_data_type(field_type))
-    context.pack_value(builder, field_type, context.cast(builder, arguments[1], value_type, field_type), pointer)
+@_lower_getattr(ObjectType)
+def _load_attribute(context: Any, builder: Any, object_type: ObjectType, value: Any, name: str) -> Any:
+    if isinstance(getattr(object_type.python_class, name), property):
+        return _lower_call(name, context, builder, (object_type,), [value])
+    return compiled_objects.load_attribute(context, builder, object_type, value, name)
 
 
-@_lower_builtin(operator.is_, _ObjectType, types.none)
-@_lower_builtin(operator.is_, _ObjectType, _ObjectType)
-def _compare_objects(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-    other = _BYTE_POINTER(None) if signature.args[1] == types.none else arguments[1]
-    return builder.icmp_unsigned("==", arguments[0], other)
-
-
-@extending.overload(bool, strict=False)
-def _overload_truth(value: Any) -> Any:
-    return (lambda value: value is not None) if isinstance(value, _ObjectType) else None
-
-
-def build_cast(flat_class: type[FlatT]) -> Callable[[int], FlatT]:
-    """Return a function for compiled code, which gives the object at an address."""
-
-    @_define_intrinsic
-    def cast_address(context: Any, address: Any) -> Any:
-        def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-            return builder.inttoptr(arguments[0], _BYTE_POINTER)
-
-        return _ObjectType(flat_class)(types.int64), generate_code
-
-    return cast_address
-
-
-@_define_intrinsic
-def get_object_address(context: Any, value: Any) -> Any:
-    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        return builder.ptrtoint(arguments[0], _INTEGER)
-
-    return types.int64(value), generate_code
-
-
-@_define_intrinsic
+@define_intrinsic
 def freeze_array(context: Any, array: Any) -> Any:
     """Return `array` with the read-only type that a global array has."""
 
@@ -246,14 +267,14 @@ def _locate_items(context: Any, builder: Any, buffer_type: Any, buffer: Any, off
     start = builder.gep(context.make_array(buffer_type)(context, builder, buffer).data, [offset])
     for index, code in enumerate(layout.format[1:]):
         item_type = numba.from_dtype(np.dtype(code))
-        pointer = builder.gep(start, [_INTEGER(struct.calcsize(layout.format[: 1 + index]))])
+        pointer = builder.gep(start, [INTEGER(struct.calcsize(layout.format[: 1 + index]))])
         yield item_type, builder.bitcast(pointer, context.get_data_type(item_type).as_pointer())
 
 
 def build_packer(layout: struct.Struct) -> Callable[[Any, int, tuple[Any, ...]], None]:
     """Return `layout.pack_into` for compiled code. It takes the values as a tuple, and stores them in their order."""
 
-    @_define_intrinsic
+    @define_intrinsic
     def pack_values(context: Any, buffer: Any, offset: Any, values: Any) -> Any:
         def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
             items = _locate_items(context, builder, buffer, arguments[0], arguments[1], layout)
@@ -276,7 +297,7 @@ def build_unpacker(layout: struct.Struct, tuple_class: type[Any]) -> Callable[[A
     """Return `layout.unpack_from` for compiled code. It returns the integers as a `tuple_class`."""
     tuple_type = types.NamedUniTuple(types.int64, len(tuple_class._fields), tuple_class)
 
-    @_define_intrinsic
+    @define_intrinsic
     def unpack_values(context: Any, buffer: Any, offset: Any) -> Any:
         def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
             values = [

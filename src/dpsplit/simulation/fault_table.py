@@ -64,6 +64,10 @@ class FaultTable:
         """Return the index of `link_fault_counts[row]` in `values`."""
         return _HEADER_SIZE + _COLUMN_COUNT * row + _LINK_FAULT_COLUMN
 
+    def locate_partition_count(self, row: int) -> int:
+        """Return the index of `partition_counts[row]` in `values`."""
+        return _HEADER_SIZE + _COLUMN_COUNT * row
+
     def get_time_s(self) -> float:
         """Return the scenario's time, which no fault affects."""
         return max(time.monotonic() - self.header.start_monotonic_s, _TIME_BEFORE_START_S)

@@ -53,8 +53,6 @@ RECORD_DTYPE = np.dtype([(name, f"<{code}") for name, code in _FIELD_CODES.items
 RECORD_STRUCT = struct.Struct("<" + "".join(_FIELD_CODES.values()))
 _RECORD_BYTES = RECORD_DTYPE.itemsize
 _WINDOW_BYTES = max(2**17, 4 * mmap.ALLOCATIONGRANULARITY)
-_MAX_EVENT_BYTES = 4 * _RECORD_BYTES  # of one slot, reply or timer
-_MOVE_MARGIN_BYTES = 64 * _RECORD_BYTES
 
 # It compares bodies that no adversary has chosen, so it need not be cryptographic. SHA-256 takes five times as long.
 compute_body_digest = xxhash.xxh3_64_intdigest
@@ -72,7 +70,7 @@ def pack_record(window: mmap.mmap, offset: int, values: tuple[float, ...]) -> No
 class FrameWriter(FlatObject):
     """One window of the file is mapped at a time, which bounds the writer's memory.
 
-    Compiled code cannot move the window, so it appends only while `has_room`. A body is bytes, or there an array.
+    A body is bytes, or in compiled code also an array.
     """
 
     _window: Annotated[mmap.mmap, ArrayOf(np.uint8)]
@@ -83,14 +81,6 @@ class FrameWriter(FlatObject):
         self._path = path
         self._window_start = 0
         self.move_window()
-
-    @property
-    def has_room(self) -> bool:
-        return self._offset + _MAX_EVENT_BYTES <= _WINDOW_BYTES
-
-    @property
-    def is_near_end(self) -> bool:
-        return self._offset + _MOVE_MARGIN_BYTES > _WINDOW_BYTES
 
     def move_window(self) -> None:
         """Start the window at the page of the next record."""

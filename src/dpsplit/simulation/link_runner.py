@@ -4,41 +4,32 @@ A device does not see how late its process is: its clock shows the time of the s
 `SharedSocket` subtracts the lag from the simulated round trip. A lag beyond that round trip lengthens it. A slot that
 lags by more than `max_lag_s` is skipped, and a timer runs at most that long ago.
 
-The interpreter takes the events that compiled code leaves to it from a queue, for a limited time per batch. Devices
-with a fault therefore lag by themselves, and do not delay the healthy ones of their process.
+Procedure calls and rounds run as tasks of the event loop. A batch that is due precedes each step of a task, so a burst
+of them delays no frame by more than one step.
 """
 
 import asyncio
 import bisect
-import collections
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Coroutine
 from typing import Any
 
-import numpy as np
-
 from dpsplit.device.device import RELEASE_WAIT_S
-from dpsplit.device.transitions import TimerExpired
-from dpsplit.flat_objects import get_address
-from dpsplit.privacy.levels import MAX_CELL_COUNT
 from dpsplit.simulation import compiled_links, shared_socket
-from dpsplit.simulation.compiled_links import EXIT_DTYPE, CompiledLinks, Exit
+from dpsplit.simulation.compiled_links import CompiledLinks
+from dpsplit.simulation.compiled_objects import retained_objects
 from dpsplit.simulation.fault_table import FaultTable
-from dpsplit.simulation.precomputed import LayoutTable
 from dpsplit.simulation.precomputed_devices import EventClock, PrecomputedDevice
 from dpsplit.simulation.recorded_events import LagMeasured
 from dpsplit.simulation.scenario import NetworkSettings
-from dpsplit.simulation.shared_socket import MAX_PLAINTEXT_BYTES, SharedSocket
+from dpsplit.simulation.shared_socket import SharedSocket
 from dpsplit.simulation.simulated_camera import MAX_LAG_S
 
-_MAX_EXIT_COUNT = 256
-_MAX_INTERPRETER_TIME_S = 0.005  # per batch
 _MIN_TIMEOUT_MARGIN_S = 0.01  # above the longest round trip
 _MIN_LAG_LIMIT_S = 0.04
 _MAX_RETRY_COUNT = 32  # after one stall
 _LAG_REPORT_INTERVAL_S = 5.0
-_TIMER_EXPIRED = TimerExpired()
 
 
 def choose_max_lag_s(network: NetworkSettings, frame_rate: float) -> float:
@@ -57,16 +48,39 @@ def compile_kernels() -> None:
         kernel.compile("(int64,)")  # type: ignore[union-attr]
 
 
+class _HookedCoroutine(Coroutine[Any, Any, Any]):
+    """Calls `before_step` whenever its task resumes."""
+
+    __slots__ = ("_before_step", "_coroutine")
+
+    def __init__(self, coroutine: Coroutine[Any, Any, Any], before_step: Callable[[], None]) -> None:
+        self._coroutine = coroutine
+        self._before_step = before_step
+
+    def send(self, value: Any) -> Any:
+        self._before_step()
+        return self._coroutine.send(value)
+
+    def throw(self, *arguments: Any) -> Any:
+        self._before_step()
+        return self._coroutine.throw(*arguments)
+
+    def close(self) -> None:
+        self._coroutine.close()
+
+    def __await__(self) -> Any:
+        return self._coroutine.__await__()
+
+
 class LinkRunner:
     """The devices must have one frame rate, and be in the order of their phases."""
 
     def __init__(
         self,
-        devices: Sequence[PrecomputedDevice],
+        devices: list[PrecomputedDevice],
         socket: SharedSocket,
         clock: EventClock,
         *,
-        layout: LayoutTable,
         table: FaultTable,
         row: int,
         max_lag_s: float,
@@ -79,46 +93,57 @@ class LinkRunner:
         self._max_lag_s = max_lag_s
         self._phases_s = [device.plan.phase_s for device in devices]
         self._completion = asyncio.Event()
-        self._queue: collections.deque[PrecomputedDevice] = collections.deque()
-        self._urgent_queue: collections.deque[PrecomputedDevice] = collections.deque()  # those with a slot to send
-        self._interpreted_slot_count = 0
         self._longest_lag_s = 0.0
         self._lag_reported_at_s = time.monotonic()
         links = self._links = CompiledLinks()
-        links.devices = [device.compiled for device in devices]
-        links.timers_s = np.full(len(devices), math.inf)
+        links.devices = devices
+        links.clock = clock
         links.socket = socket
-        links.horizon_s = clock.horizon_s
-        links.layout = layout
         links.fault_values = table.values
         links.fault_index = table.locate_link_fault_count(row)
+        links.partition_index = table.locate_partition_count(row)
         links.fps = devices[0].plan.fps
         links.release_wait_s = RELEASE_WAIT_S
-        links.exits = np.zeros(_MAX_EXIT_COUNT, EXIT_DTYPE)
-        links.exit_contents = np.zeros((_MAX_EXIT_COUNT, MAX_PLAINTEXT_BYTES), np.uint8)
-        links.exit_cells = np.zeros((_MAX_EXIT_COUNT, MAX_CELL_COUNT), np.int32)
 
     async def run_batches(self, interval_s: float, offset_s: float) -> None:
-        """Run a batch at `offset_s` plus each multiple of `interval_s`, until cancelled."""
+        """Run a batch at `offset_s` plus each multiple of `interval_s`, until cancelled.
+
+        Tasks that are created meanwhile get at least a quarter of an interval between two batches.
+        """
         loop = asyncio.get_running_loop()
         failure = loop.create_future()
         timer: asyncio.Handle
+        due_at_s = 0.0
+
+        def run_due_batch() -> None:
+            if time.monotonic() >= due_at_s:
+                timer.cancel()
+                handle_timer()
 
         def handle_timer() -> None:
-            nonlocal timer
+            nonlocal timer, due_at_s
+            due_at_s = math.inf
             try:
                 self.run_batch(time.monotonic())
             except Exception as error:
                 failure.set_exception(error)
             else:  # the event loop rounds a delay to milliseconds, so a timer can expire early
-                delay_s = interval_s - (time.monotonic() - offset_s + interval_s / 4) % interval_s + interval_s / 4
-                timer = loop.call_later(0 if self._queue else delay_s, handle_timer)
+                now_s = time.monotonic()
+                delay_s = interval_s - (now_s - offset_s + interval_s / 4) % interval_s + interval_s / 4
+                due_at_s = now_s + delay_s
+                timer = loop.call_later(delay_s, handle_timer)
+
+        def create_task(loop: asyncio.AbstractEventLoop, coroutine: Any, **options: Any) -> asyncio.Task[Any]:
+            return asyncio.Task(_HookedCoroutine(coroutine, run_due_batch), loop=loop, **options)
 
         timer = loop.call_soon(handle_timer)
+        loop.set_task_factory(create_task)
         try:
             await failure
         finally:
+            due_at_s = math.inf
             timer.cancel()
+            loop.set_task_factory(None)
 
     async def run_slots(self, start_monotonic_s: float, duration_s: float) -> None:
         """Run from now until `duration_s`. Frames that were due while no process ran are not this run's."""
@@ -143,90 +168,20 @@ class LinkRunner:
         """Handle every event until `now_s`."""
         links = self._links
         if links.end_slot_number:
-            self._longest_lag_s = max(self._longest_lag_s, now_s - links.horizon_s)
-        links.horizon_s = now_s
+            self._longest_lag_s = max(self._longest_lag_s, now_s - self._clock.horizon_s)
+        self._clock.horizon_s = now_s
         links.min_timer_s = now_s - self._max_lag_s
         if links.get_slot_time_s() < links.min_timer_s:
             self._skip_slots_before(links.min_timer_s)
         self._socket.change_address(int(self._table.address_numbers[self._row]))
         self._socket.index_channels()
-        self._return_devices()
-        is_complete = False
-        while not is_complete:
-            is_complete = compiled_links.run_events(get_address(links))
-            if links.exit_count:
-                self._queue_exits()
-        self._clock.horizon_s = now_s
-        if self._queue:
-            self._interpret_events(time.monotonic() + _MAX_INTERPRETER_TIME_S)
-        self._table.offloaded_counts[self._row] += links.offloaded_count
-        links.offloaded_count = 0
-        if links.end_slot_number and links.slot_number >= links.end_slot_number and not self._queue:
+        compiled_links.run_events(id(links))
+        retained_objects.clear()
+        if links.end_slot_number and links.slot_number >= links.end_slot_number:
             self._completion.set()
         elif links.end_slot_number and now_s > self._lag_reported_at_s + _LAG_REPORT_INTERVAL_S:
             self._lag_reported_at_s = now_s
             self._report_lag()
-
-    def _return_devices(self) -> None:
-        for device in self._clock.interpreted_devices.values():
-            if not device.queued_events:
-                self._links.timers_s[device.compiled.index] = device.driver.machine.timer_s
-                device.return_link(self._links.layout.layout)
-        self._clock.interpreted_devices.clear()
-
-    def _queue_exits(self) -> None:
-        links = self._links
-        for index, (kind, device_index, time_s, value, size) in enumerate(links.exits[: links.exit_count].tolist()):
-            device = self._devices[device_index]
-            if kind <= Exit.REPLY:
-                if not device.queued_events:
-                    self._queue.append(device)
-                if kind == Exit.SLOT:
-                    self._urgent_queue.append(device)
-                if kind == Exit.REPLY:
-                    content = links.exit_contents[index, :size].tobytes()
-                    device.queued_events.append((kind, time_s, self._socket.channels[value], content))
-                else:
-                    device.queued_events.append((kind, time_s, value, b""))
-            elif kind == Exit.SAMPLE:
-                device.record_sample(value, links.exit_contents[index, :size].tobytes(), links.exit_cells[index])
-            elif kind == Exit.SCAN:
-                device.network.scan_message(links.exit_contents[index, :size].tobytes(), "a datagram")
-            elif kind == Exit.RESERVE:
-                device.driver.request_reservation()
-            elif device.compiled.writer.is_near_end:
-                device.compiled.writer.move_window()
-
-    def _interpret_events(self, end_s: float) -> None:
-        """A device's turn takes all its events. One at a time, it would always have a next one, and never return."""
-        while self._queue and time.monotonic() < end_s:
-            device = (self._urgent_queue or self._queue).popleft()
-            for event in device.queued_events:
-                self._interpret_event(device, *event)
-            device.queued_events.clear()
-        self._clock.event_time_s = None
-        self._socket.flush_messages()
-
-    def _interpret_event(self, device: PrecomputedDevice, kind: int, time_s: float, value: Any, content: bytes) -> None:
-        links = self._links
-        machine = device.driver.machine
-        device.take_link()
-        while (timer_s := max(machine.timer_s, links.min_timer_s)) <= time_s:
-            self._clock.event_time_s = max(timer_s, machine.now_s)
-            device.driver.handle_input(_TIMER_EXPIRED)
-        self._clock.event_time_s = max(time_s, machine.now_s)
-        if kind == Exit.REPLY:
-            value.on_message(content)
-        elif kind == Exit.SLOT and time_s < links.min_timer_s:
-            device.recorder.record_skipped_frames(value, 1)
-        elif kind == Exit.SLOT:
-            self._interpreted_slot_count += 1
-            self._clock.event_time_s = max(self._clock.event_time_s, device.compiled.control_time_s)
-            timestamp_s = links.get_timestamp_s(device.compiled, value)
-            device.start_slot(value, timestamp_s, links.start_monotonic_s + timestamp_s)
-        elif time_s < links.min_timer_s:  # the timer has waited too long in the queue, and must not wait there again
-            self._clock.event_time_s = max(links.min_timer_s, machine.now_s)
-            device.driver.handle_input(_TIMER_EXPIRED)
 
     def _report_lag(self) -> None:
         socket = self._socket
@@ -236,7 +191,6 @@ class LinkRunner:
                 socket.delayed_count,
                 socket.total_delay_s,
                 self._longest_lag_s,
-                self._interpreted_slot_count,
             )
         )
 

@@ -1,6 +1,7 @@
 """Pixel work that is computed once per clip, ahead of a run, for the devices of `fleet.precomputed_fraction`."""
 
 import ctypes
+import functools
 import random
 from typing import Annotated, Any
 
@@ -47,7 +48,6 @@ class ClipDraws(FlatObject):
     _class_indexes: _Integers
 
     def __init__(self, draws: list[EmittedObjects]) -> None:
-        self.draws = draws
         self._statuses = np.array([draw.status for draw in draws], np.int64)
         self._starts = np.cumsum([0, *(len(draw.states) for draw in draws)])
         self._states = np.concatenate([draw.states.reshape(-1, 4) for draw in draws])
@@ -85,19 +85,18 @@ class LayoutTable(FlatObject):
     _grid_cell_count: int
     _min_shapes: _Table
     _anchor_rows: _Table
-    _levels: Annotated[list[LevelTable], ArrayOf(LevelTable)]
+    _levels: list[LevelTable]
 
     def __init__(self, layout: ReleaseLayout) -> None:
-        self.layout = layout
         self._grid_cell_count = layout.grid.cell_count
         self._min_shapes = np.array(layout.grid.min_shapes)
         self._anchor_rows = np.array(layout.grid.anchor_rows, np.float64)
         self._levels = [LevelTable(level) for level in layout.levels.values()]
 
     def get_level(self, cost: int) -> Any:
-        for index in range(len(self._levels)):
-            if self._levels[index].cost == cost:
-                return self._levels[index]
+        for level in self._levels:
+            if level.cost == cost:
+                return level
         raise ValueError(f"cost must be that of a level, got {cost}")
 
     def encode_draw(self, draws: ClipDraws, draw_index: int, sequence: int, cells: CleanCells) -> None:
@@ -126,3 +125,6 @@ class LayoutTable(FlatObject):
             for byte_index in range(item_size):
                 payload[item_size * index + byte_index] = cell >> 8 * byte_index & 255
         return statuses
+
+
+get_layout_table = functools.cache(LayoutTable)

@@ -5,47 +5,46 @@ camera's half, it looks up its objects in `precomputed.py`, and its results have
 """
 
 import asyncio
-import collections
 import contextlib
+import ctypes
 import hashlib
 import logging
 import math
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Annotated, Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from dpsplit.clients.model_file import MODEL_FILE_NAME, ModelFileWriter, StoredModel
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.files import get_temporary_path, write_file_atomically
-from dpsplit.device import link_messages
-from dpsplit.device.device import RELEASE_WAIT_S
+from dpsplit.device import edge_link, link_messages
 from dpsplit.device.driver import Driver, lock_device_key
 from dpsplit.device.events import ModelFileWritten
 from dpsplit.device.frames import Camera, Reason
 from dpsplit.device.model_work import UpdateRunner
 from dpsplit.device.models import load_first_model
-from dpsplit.device.offload_queue import REPLY_TIMEOUT_S
 from dpsplit.device.pending_slot import PendingSlot
+from dpsplit.device.state_machine import DeviceStateMachine
 from dpsplit.device.training_data import TrainingFrame, UpdateSource
-from dpsplit.device.transitions import DeliverResult, Input, SlotDue
-from dpsplit.flat_objects import copy_fields
-from dpsplit.privacy.emission import encode_objects
-from dpsplit.privacy.layout import ReleaseLayout
-from dpsplit.privacy.release import _CONSTRUCTION_TOKEN, CleanCells, Release
+from dpsplit.device.transitions import Action, DeliverResult, Input
+from dpsplit.flat_objects import ArrayOf, FlatObject, declare_fields
 from dpsplit.protocol.codec import encode_message
-from dpsplit.protocol.datagrams import DEADLINE_MS, REQUEST_STRUCT, RequestHeader, get_digest_prefix
-from dpsplit.simulation.compiled_links import CompiledDevice, Route
+from dpsplit.protocol.datagrams import DEADLINE_MS, get_digest_prefix
+from dpsplit.simulation.compiler import interpret_function
 from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.fleet import DevicePlan
 from dpsplit.simulation.frame_bank import BankCamera
+from dpsplit.simulation.history_frames import FrameWriter, ReleaseCounter
 from dpsplit.simulation.link_delay import LinkDelay
-from dpsplit.simulation.precomputed import ClipDraws, choose_draw
+from dpsplit.simulation.precomputed import ClipDraws, LayoutTable, get_layout_table
 from dpsplit.simulation.recorded_events import ReleaseSampled
 from dpsplit.simulation.recorder import Recorder
 from dpsplit.simulation.recorder_network import RecordingNetwork
+from dpsplit.simulation.shared_socket import Floats, SharedChannel
 from dpsplit.simulation.simulated_camera import get_scene_index
 from dpsplit.transport.runtime import Runtime
 
@@ -73,16 +72,40 @@ class LinkingModelWriter(ModelFileWriter):
             self._runtime.emit_event(ModelFileWritten())
 
 
-class EventClock:
+@declare_fields
+class EventClock(FlatObject):
     """The time of the devices of one process, which `LinkRunner` advances."""
 
-    def __init__(self) -> None:
-        self.horizon_s = time.monotonic()  # every event until this time has been handled
-        self.event_time_s: float | None = None  # while the interpreter handles one
-        self.interpreted_devices: dict[int, PrecomputedDevice] = {}  # since the latest batch, by index
+    horizon_s: float  # every event until this time has been handled
+    event_time_s: float  # while one is handled, and otherwise 0
+    timers_s: Floats  # of the state machines, by device
+
+    def __init__(self, device_count: int) -> None:
+        self.horizon_s = time.monotonic()
+        self.timers_s = np.full(device_count, math.inf)
 
     def get_time_s(self) -> float:
-        return time.monotonic() if self.event_time_s is None else self.event_time_s
+        return self.event_time_s or time.monotonic()
+
+
+@declare_fields
+class Route(FlatObject):
+    """What the layers of a session's channel know. It is a recording, a simulated and a shared channel."""
+
+    session: edge_link._Session
+    channel: SharedChannel
+    recorded_id: int
+    # Of the edge, in `FaultTable.values`.
+    fault_index: int
+    partition_index: int
+
+    def __init__(self, session: Any, table: FaultTable) -> None:
+        simulated_channel = session.channel.inner_channel
+        self.session = session
+        self.channel = simulated_channel.inner_channel
+        self.recorded_id = session.channel.channel_id
+        self.fault_index = table.locate_link_fault_count(simulated_channel.server_row)
+        self.partition_index = table.locate_partition_count(simulated_channel.server_row)
 
 
 class _BatchedDriver(Driver):
@@ -92,16 +115,37 @@ class _BatchedDriver(Driver):
 
     def handle_input(self, event: Input, min_time_s: float = 0.0) -> None:
         device = self.device
-        device.take_link()
-        time_s = device.clock.event_time_s
-        if time_s is None:  # a later time would make the releases overdue whose replies the next batch delivers
-            time_s = self.machine.now_s if device.queued_events else device.clock.horizon_s
-            device.compiled.control_time_s = time.monotonic()
-        self.perform_actions(event, time_s)
+        clock = device.clock
+        if not clock.event_time_s:
+            device.control_time_s = time.monotonic()
+        # A later time than the horizon would make the releases overdue whose replies the next batch delivers.
+        self.perform_actions(event, clock.event_time_s or clock.horizon_s)
+        device.update_routes()
+        clock.timers_s[device.index] = self.machine.timer_s
+
+    def _deliver_result(self, outcome: DeliverResult, now_s: float) -> None:
+        self.device.record_result(outcome, self.device.clock.get_time_s())
 
 
-class PrecomputedDevice:
+@declare_fields
+class PrecomputedDevice(FlatObject):
     """`run_update` must read the training frames' pixels by their indexes."""
+
+    index: int
+    phase_s: float
+    machine: DeviceStateMachine
+    writer: FrameWriter
+    release_counter: ReleaseCounter
+    delay: LinkDelay
+    scene: BankCamera
+    draws: ClipDraws
+    layout: LayoutTable
+    routes: list[Route]  # of the primary and the standby session
+    control_time_s: float  # when the latest input from a procedure call came; no later slot may precede it
+    _model_prefix: Annotated[int, ctypes.c_uint64]
+    # Of the frames that await a result, by frame index modulo the length.
+    _capture_times_s: Floats
+    _capture_model_prefixes: Annotated[NDArray[np.uint64], ArrayOf(np.uint64)]
 
     def __init__(
         self,
@@ -129,16 +173,22 @@ class PrecomputedDevice:
         self.runtime = runtime
         self.network = network
         self.clock = clock
-        self.queued_events: list[tuple[int, float, Any, bytes]] = []  # which wait for the interpreter
+        self.index = index
+        self.phase_s = plan.phase_s
+        self.writer = recorder.frame_writer
+        self.release_counter = recorder.release_counter
+        self.delay = delay
+        self.scene = scene
+        self.draws = draws
+        self.routes = []
+        self._routed_sessions: tuple[object, ...] = ()
         self._table = table
-        self._scene = scene
-        self._draws = draws.draws
         self._has_labels = has_labels
         self._update_source = update_source
         self._run_update = run_update
         self._count_result = count_result
-        self._timestamp_s = 0.0  # of the latest slot
-        self._pending_slots: collections.deque[tuple[float, int]] = collections.deque()  # capture and model prefix
+        self._capture_times_s = np.zeros(2 + math.ceil(plan.fps * DEADLINE_MS / 1000))
+        self._capture_model_prefixes = np.zeros(len(self._capture_times_s), np.uint64)
         self._training_frames: list[TrainingFrame] = []
         self._update_task: asyncio.Task[None] | None = None
         held, self._checked_model = load_first_model(runtime, lambda model: model)
@@ -147,138 +197,75 @@ class PrecomputedDevice:
         self.driver.device = self
         self.driver.models._writer = LinkingModelWriter(runtime, model_directory)
         self.driver.trainer.start_up_s = 0
-        self._training_times_s = self.driver.machine.training_times_s
-        compiled = self.compiled = CompiledDevice()
-        compiled.index = index
-        compiled.phase_s = plan.phase_s
-        compiled.machine = self.driver.machine
-        compiled.writer = recorder.frame_writer
-        compiled.release_counter = recorder.release_counter
-        compiled.offloaded_reason_index = recorder.index_reason(None)
-        compiled.delay = delay
-        compiled.scene = scene
-        compiled.draws = draws
-        compiled.primary_route = Route()
-        compiled.standby_route = Route()
-        compiled.slots = [PendingSlot(0, 0, None) for _ in range(math.ceil(plan.fps * DEADLINE_MS / 1000))]
-        compiled.payloads = np.zeros((len(compiled.slots), self._layout.max_payload_size_bytes), np.uint8)
+        self.machine = self.driver.machine
 
     async def run(self) -> None:
         with lock_device_key(self.runtime):
             await self.driver.run()
 
-    def take_link(self) -> None:
-        """Give the link to the interpreter. Its state machine gets the releases that compiled code has sent."""
-        compiled = self.compiled
-        compiled.is_compiled = False
-        self.clock.interpreted_devices[compiled.index] = self
-        machine = compiled.machine
-        while compiled.slot_count:
-            slot = PendingSlot(0, machine.budget.incarnation, compiled.version)
-            copy_fields(slot, compiled.slots[compiled.first_slot_index])
-            size = machine.model.layout.levels[slot.cost].payload_size_bytes
-            payload = compiled.payloads[compiled.first_slot_index, :size].tobytes()
-            slot.release = Release(payload, slot.cost, False, _CONSTRUCTION_TOKEN)  # the same mechanism has created it
-            slot.owner = machine.sessions.primary
-            machine.queue.slots.append(slot)
-            machine.sessions.pending.append(slot)
-            captured_at_s = slot.timeout_at_s - REPLY_TIMEOUT_S
-            self._pending_slots.append((captured_at_s, slot.digest_prefix))
-            compiled.first_slot_index = (compiled.first_slot_index + 1) % len(compiled.slots)
-            compiled.slot_count -= 1
-        self.driver._offloaded_at_s = max(self.driver._offloaded_at_s, compiled.offloaded_at_s)
-
-    def return_link(self, layout: ReleaseLayout) -> None:
-        """Give the link to compiled code, if it is healthy and its releases have that code's `layout`."""
-        compiled = self.compiled
-        machine = compiled.machine
-        sessions = machine.sessions
-        primary = sessions.primary
-        slots = machine.queue.slots
-        version = machine.model.version
+    def update_routes(self) -> None:
         link = self.driver._link
-        if primary is None or version is None or not sessions.policy.is_idle or self.driver._logged_reasons:
-            return
-        if machine.model.layout is not layout or len(slots) > len(compiled.slots) or slots != sessions.pending:
-            return
-        for slot in slots:
-            if slot.owner is not primary or slot.transmission_count > 1 or slot.is_scored or slot.timer_s == math.inf:
-                return
-            if slot.model_version != version:
-                return
-        for slot_index, slot in enumerate(slots):
-            assert slot.release is not None
-            copy_fields(compiled.slots[slot_index], slot)
-            compiled.payloads[slot_index, : len(slot.release.payload)] = memoryview(slot.release.payload)
-        compiled.first_slot_index = 0
-        compiled.slot_count = len(slots)
-        for container in (slots, sessions.pending, self._pending_slots):
-            container.clear()
-        self._describe_route(compiled.primary_route, link._primary)
-        self._describe_route(compiled.standby_route, link._standby)
-        statement_number = max(primary.statement_number, sessions.standby.statement_number if sessions.standby else 0)
-        compiled.can_check = not sessions.overdue and statement_number <= self.runtime.fleet.statement.number
-        compiled.interpreted_slot_at_s = self._training_times_s[0] if self._training_times_s else math.inf
-        compiled.version = version
-        compiled.is_compiled = True
+        sessions = (link._primary, link._standby)
+        if sessions != self._routed_sessions:
+            self._routed_sessions = sessions
+            self.routes[:] = [Route(session, self._table) for session in sessions if session]
 
-    def _describe_route(self, route: Route, session: Any) -> None:
-        """Take one of `EdgeLink`'s sessions, whose channel is a recording, a simulated and a shared one."""
-        if session is None:
-            route.channel = None
-            return
-        route.channel = session.channel.inner_channel.inner_channel
-        route.recorded_id = session.channel.channel_id
-        route.fault_index = self._table.locate_link_fault_count(session.channel.inner_channel.server_row)
-        route.latest_version = session.latest_version
+    def record_capture(self, frame_index: int, captured_at_s: float, now_s: float) -> None:
+        index = frame_index % len(self._capture_times_s)
+        self._capture_times_s[index] = captured_at_s
+        self._capture_model_prefixes[index] = self._model_prefix
+        self.writer.append_capture(now_s, frame_index, captured_at_s)
 
-    def record_sample(self, frame_index: int, request: bytes, clean_cells: CleanCells) -> None:
-        header = RequestHeader._make(REQUEST_STRUCT.unpack_from(request))
-        payload = request[REQUEST_STRUCT.size :]
-        log_aspects = self.compiled.machine.model.layout.log_aspects
-        self.recorder.record_event(
-            ReleaseSampled(frame_index, header.sequence, header.cost, payload, log_aspects, clean_cells, None, None)
+    def record_result(self, outcome: DeliverResult, now_s: float) -> None:
+        index = outcome.frame_index % len(self._capture_times_s)
+        latency_ms = (now_s - self._capture_times_s[index]) * 1000
+        reason = outcome.reason
+        reply = outcome.reply
+        if reply is not None and latency_ms > DEADLINE_MS:
+            reason = Reason.TIMEOUT
+            reply = None
+        self.writer.append_result(
+            now_s,
+            outcome.frame_index,
+            0 if outcome.sequence is None else int(outcome.sequence),
+            0 if outcome.model_version is None else int(outcome.model_version),
+            self._capture_model_prefixes[index],
+            latency_ms,
+            self._count_reason(reason),
+            reply,
+            reply is not None,
         )
 
-    def start_slot(self, frame_index: int, timestamp_s: float, captured_at_s: float) -> None:
-        """Call this when the frame's release is due."""
-        now_s = self.clock.get_time_s()
-        self.recorder.frame_writer.append_capture(now_s, frame_index, captured_at_s)
-        self._timestamp_s = timestamp_s
-        self._pending_slots.append((captured_at_s, self._model_prefix))
-        if self._training_times_s and self._training_times_s[0] <= now_s:
-            position = self._scene.locate_frame(get_scene_index(timestamp_s))
-            pixels = self._scene.clip.frames[position]
-            labels = self._scene.clip.labels[position] if self._has_labels else None
-            self._training_frames.append(TrainingFrame(pixels, pixels, frame_index, labels))
-        send_at_s = captured_at_s + RELEASE_WAIT_S
-        self.driver.handle_input(SlotDue(frame_index, timestamp_s, captured_at_s, send_at_s, self._get_cells))
+    @interpret_function
+    def _count_reason(self, reason: Reason | None) -> int:
+        self._count_result(reason)
+        return self.recorder.index_reason(reason)
 
-    def _get_cells(self, sequence: int, cost: int) -> CleanCells:
-        objects = self._draws[choose_draw(self._scene, self._timestamp_s)]
-        return encode_objects(objects, layout=self._layout, sequence=sequence)
+    @interpret_function
+    def perform_action(self, action: Action, now_s: float) -> None:
+        self.driver.perform_action(action, now_s)
+        self.update_routes()
+
+    @interpret_function
+    def scan_datagram(self, plaintext: Any) -> None:
+        self.network.scan_message(plaintext, "a datagram")
+
+    @interpret_function
+    def record_sample(self, slot: PendingSlot, clean_cells: Any) -> None:
+        """`clean_cells` are the bytes of that array."""
+        assert slot.release is not None
+        log_aspects = self.machine.model.layout.log_aspects
+        fields = (slot.frame_index, slot.sequence, slot.cost, slot.release.payload, log_aspects)
+        self.recorder.record_event(ReleaseSampled(*fields, np.frombuffer(clean_cells, np.int32), None, None))
+
+    @interpret_function
+    def collect_training_frame(self, frame_index: int, timestamp_s: float) -> None:
+        position = self.scene.locate_frame(get_scene_index(timestamp_s))
+        pixels = self.scene.clip.frames[position]
+        labels = self.scene.clip.labels[position] if self._has_labels else None
+        self._training_frames.append(TrainingFrame(pixels, pixels, frame_index, labels))
 
     def _handle_message(self, message: object) -> None:
-        if type(message) is DeliverResult:
-            captured_at_s, model_prefix = self._pending_slots.popleft()
-            latency_ms = (self.clock.get_time_s() - captured_at_s) * 1000
-            reason = message.reason
-            reply = message.reply
-            if reply is not None and latency_ms > DEADLINE_MS:
-                reason = Reason.TIMEOUT
-                reply = None
-            self.recorder.append_result(
-                message.frame_index,
-                message.sequence,
-                message.model_version,
-                model_prefix,
-                latency_ms,
-                reason,
-                reply,
-                reply is not None,
-            )
-            self._count_result(reason)
-            return
         match message:
             case link_messages.CheckModel():
                 self._checked_model = message.model
@@ -287,12 +274,11 @@ class PrecomputedDevice:
                 self._load_checked_model()
             case link_messages.CollectTrainingFrames() | link_messages.DiscardTrainingFrames():
                 self._training_frames = []
-                self.take_link()  # its return notes the time of the first frame
             case link_messages.ComputeUpdate():
                 self._update_task = asyncio.create_task(self._compute_update(message, self._training_frames))
 
     def _load_checked_model(self) -> None:
-        self._layout = self._checked_model.spec.layout
+        self.layout = get_layout_table(self._checked_model.spec.layout)
         self._model_prefix = get_digest_prefix(self._checked_model.digest)
 
     async def _compute_update(self, request: link_messages.ComputeUpdate, frames: list[TrainingFrame]) -> None:

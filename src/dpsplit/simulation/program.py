@@ -44,7 +44,7 @@ from dpsplit.simulation.link_delay import LinkDelay
 from dpsplit.simulation.link_runner import LinkRunner, choose_max_lag_s, compile_kernels
 from dpsplit.simulation.network import SimulatedNetwork
 from dpsplit.simulation.peer_relay import relay_peer_traffic
-from dpsplit.simulation.precomputed import ClipDraws, LayoutTable, observe_clip
+from dpsplit.simulation.precomputed import ClipDraws, get_layout_table, observe_clip
 from dpsplit.simulation.precomputed_devices import EventClock, PrecomputedDevice
 from dpsplit.simulation.recorder import Recorder
 from dpsplit.simulation.scenario import Action, Scenario
@@ -139,7 +139,7 @@ class SimulationProgram:
             if self._clip_draws:
                 compile_kernels()
                 is_suspect_message(b"")
-                self._layout_table = LayoutTable(load_initial_model(self._configuration.model.path).spec.layout)
+                get_layout_table(load_initial_model(self._configuration.model.path).spec.layout)
             self._model_directory = self._layout.deployment_directory / "shared-models"
             self._trainer_pool = TrainerPool(self._read_frame, self._model_directory)
 
@@ -279,7 +279,7 @@ class SimulationProgram:
         # It delays the datagrams of links with a fault, or with a long round trip.
         timers = TimerWheel(MIN_RESOLUTION_S)
         shared_socket = SharedSocket(math.ceil(len(plans) * (2 + plans[0].fps * _MAX_HELD_REPLY_S)))
-        clock = EventClock()
+        clock = EventClock(len(plans))
         count_result = self._build_result_counter(row)
         camera = Camera(view=CameraView(fps=plans[0].fps, warp_secret=b"unused"))
         update_source = UpdateSource(self._graphs, None, camera.view.letterbox)
@@ -326,9 +326,7 @@ class SimulationProgram:
             )
             devices.append(device)
         max_lag_s = choose_max_lag_s(self._scenario.network, len(plans) * plans[0].fps)
-        runner = LinkRunner(
-            devices, shared_socket, clock, layout=self._layout_table, table=self._table, row=row, max_lag_s=max_lag_s
-        )
+        runner = LinkRunner(devices, shared_socket, clock, table=self._table, row=row, max_lag_s=max_lag_s)
         interval_s = _BATCH_ROUND_TRIP_FRACTION * self._scenario.network.round_trip_ms / 1000
         interval_s = min(max(interval_s, _MIN_BATCH_INTERVAL_S), _MAX_BATCH_INTERVAL_S)
         # A random offset keeps the processes of a busy host from waking together.
@@ -388,7 +386,7 @@ class SimulationProgram:
             notify(DEVICES_PREPARED)
             while not header.may_devices_start:  # noqa: ASYNC110
                 await asyncio.sleep(START_POLL_INTERVAL_S)
-            await run_concurrently(*map(run_device, devices), capture_frames(), *(run() for run in services))
+            await run_concurrently(*(run() for run in services), *map(run_device, devices), capture_frames())
         for device in devices:
             device.recorder.close()
         await asyncio.gather(*(device.runtime.client.close() for device in devices))

@@ -27,7 +27,6 @@ class LagMeasured(Event, frozen=True):
     delayed_request_count: int  # which left after their simulated round trip had passed
     total_delay_s: float  # of those requests, beyond the round trip
     max_batch_interval_s: float
-    interpreted_frame_count: int
 
 
 class ReasonNamed(Event, frozen=True):

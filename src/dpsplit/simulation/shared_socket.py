@@ -26,7 +26,7 @@ from dpsplit.edge.batch_cipher import NONCE_BYTES, create_context, decrypt_row, 
 from dpsplit.edge.batch_socket import MAX_CALL_SIZE, MessageBuffers
 from dpsplit.edge.compilation import copy_items
 from dpsplit.edge.secure_socket import add_to_window
-from dpsplit.flat_objects import ArrayOf, FlatObject, declare_fields, get_address
+from dpsplit.flat_objects import ArrayOf, FlatObject, declare_fields
 from dpsplit.protocol.datagrams import (
     EDGE_COUNTER_BIT,
     ENVELOPE_STRUCT,
@@ -41,7 +41,8 @@ from dpsplit.protocol.datagrams import (
 )
 from dpsplit.protocol.messages import SessionTicket
 from dpsplit.simulation.compiled_library import compile_entry_point
-from dpsplit.simulation.compiler import build_cast, build_packer, build_unpacker, get_object_address
+from dpsplit.simulation.compiled_objects import build_cast, get_object_id
+from dpsplit.simulation.compiler import build_packer, build_unpacker, interpret_function
 from dpsplit.transport.udp_sockets import enlarge_buffers
 
 # A longer round trip delays the request, as it does for a full device.
@@ -113,6 +114,10 @@ class SharedChannel(FlatObject):
     def send_early(self, plaintext: bytes, due_at_s: float) -> None:
         if self._context:
             self._socket.add_message(self, plaintext, due_at_s)
+
+    @interpret_function
+    def deliver_message(self, plaintext: Any) -> None:
+        self.on_message(plaintext)
 
     def change_address(self, address_number: int) -> None:
         self._socket.change_address(address_number)
@@ -228,14 +233,14 @@ class SharedSocket(FlatObject):
         on_broken: Callable[[], None],
     ) -> SharedChannel:
         channel = SharedChannel(self, device_index, host, ticket, on_message)
-        self.channels[get_address(channel)] = channel
-        self._addresses_by_key[channel.key] = get_address(channel)  # the worker has ended any earlier one of this key
+        self.channels[id(channel)] = channel
+        self._addresses_by_key[channel.key] = id(channel)  # the worker has ended any earlier one of this key
         self._has_new_keys = True
         return channel
 
     def remove_channel(self, channel: SharedChannel) -> None:
         self.flush_messages()
-        address = get_address(channel)
+        address = id(channel)
         del self.channels[address]
         if self._addresses_by_key.get(channel.key) == address:
             del self._addresses_by_key[channel.key]
@@ -268,7 +273,7 @@ class SharedSocket(FlatObject):
             raise ValueError(f"plaintext must have at most {MAX_PLAINTEXT_BYTES} bytes, got {len(plaintext)}")
         if self._unsent_count == MAX_CALL_SIZE:
             self.flush_messages()
-        start = self._append_request(get_address(channel), len(plaintext), due_at_s) * self._outgoing_rows.shape[1]
+        start = self._append_request(id(channel), len(plaintext), due_at_s) * self._outgoing_rows.shape[1]
         self._outgoing_bytes[start + NONCE_BYTES : start + NONCE_BYTES + len(plaintext)] = plaintext
 
     def schedule_flush(self) -> None:
@@ -279,7 +284,7 @@ class SharedSocket(FlatObject):
     def flush_messages(self) -> None:
         self._is_flush_scheduled = False
         if self._unsent_count:
-            send_requests(get_address(self))
+            send_requests(id(self))
 
     def _open_socket(self) -> None:
         self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
@@ -299,7 +304,7 @@ class SharedSocket(FlatObject):
         """Return the plaintext, which the caller must fill."""
         if self._unsent_count >= _MAX_UNSENT_COUNT:
             self.send_requests()
-        index = self._append_request(get_object_address(channel), size, due_at_s)
+        index = self._append_request(get_object_id(channel), size, due_at_s)
         return self._outgoing_rows[index, NONCE_BYTES : NONCE_BYTES + size]
 
     def send_requests(self) -> None:
@@ -369,11 +374,11 @@ class SharedSocket(FlatObject):
             return math.inf
         return float(self._reply_times_s[self._reply_indexes[self._first_position]])
 
-    def take_reply(self) -> tuple[SharedChannel | None, Bytes]:
-        """The plaintext is valid until `receive_replies`. A reply without a channel is lost."""
+    def take_reply(self) -> tuple[int, Bytes]:
+        """Return the channel's `id`, or 0 for a lost reply, and the plaintext, which lasts until `receive_replies`."""
         index = self._reply_indexes[self._first_position]
         self._first_position += 1
-        return cast_channel(self._reply_channels[index]), self._reply_rows[index, : self._reply_sizes[index]]
+        return self._reply_channels[index], self._reply_rows[index, : self._reply_sizes[index]]
 
 
 def _attach_peers(buffers: MessageBuffers) -> NDArray[np.int64]:

@@ -67,7 +67,7 @@ def _add_phases(history: DeviceHistory, run: ProcessRun) -> None:
 
 def _add_lag(history: DeviceHistory, run: ProcessRun) -> None:
     for _, lag in run.events.list_events(LagMeasured)[-1:]:
-        for name in ("request_count", "delayed_request_count", "total_delay_s", "interpreted_frame_count"):
+        for name in ("request_count", "delayed_request_count", "total_delay_s"):
             history.summary.add_total(f"lag/{name}", getattr(lag, name))
         history.summary.add_maximum("batch_interval_s", lag.max_batch_interval_s)
 

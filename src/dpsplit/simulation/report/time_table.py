@@ -115,7 +115,6 @@ def _describe_lag(summary: Summary) -> dict[str, float] | None:
         "delayed_request_fraction": float(totals["delayed_request_count"] / totals["request_count"]),
         "mean_delay_ms": round(1000 * totals["total_delay_s"] / max(1, totals["delayed_request_count"]), 1),
         "max_batch_interval_ms": round(1000 * summary.maxima["batch_interval_s"], 1),
-        "interpreted_frame_count": int(totals["interpreted_frame_count"]),
     }
 
 
