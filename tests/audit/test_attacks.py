@@ -16,7 +16,9 @@ from dpsplit.audit.trained_audit import compute_ssim
 from dpsplit.cli.audit import audit_model
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.detector.emission import Observation, compute_emissions, draw_emitted_indexes, select_cells
+from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import expand_frame
+from dpsplit.monitoring.audit_records import match_records, read_audit_file
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.layout import get_layout
 from dpsplit.privacy.profiles import get_profile
@@ -132,6 +134,10 @@ def test_command_runs_every_attacker_and_its_controls_leak(tmp_path):
         report["noise_free"]["face_identification_rate"] > 0.7 > 0.5 > report["no_access"]["face_identification_rate"]
     )
     assert report["noise_free"]["reconstruction_ssim"] > report["released"]["reconstruction_ssim"]
+    (tmp_path / "audit.json").write_text(json.dumps(report))
+    large, _ = match_records(load_packaged_model(), ["balanced"], [read_audit_file(tmp_path / "audit.json")])
+    first_rate = large["measurements"][0]["rates"][0]
+    assert (first_rate["chance_rate"], first_rate["rate"]) == (1 / 4, report["released"]["face_identification_rate"])
     door = report["attackers"].pop("door")["all doors"]
     assert (door["chance_rate"], door["trial_count"]) == (1 / 4, 64)
     assert door["control_rate"] > 0.5

@@ -1,15 +1,21 @@
 """The privacy report, from real server processes."""
 
+import functools
 import math
 import re
+import types
 
 import msgspec
 import pytest
 from playwright.async_api import expect
 
 from dpsplit.accountant import records
+from dpsplit.accountant.ledger import merge_weakest_settings
 from dpsplit.administration.operator_client import open_operator_client
-from dpsplit.monitoring.camera_guarantees import weaken_guarantees
+from dpsplit.configuration.privacy import PrivacySettings
+from dpsplit.detector.view import CameraView
+from dpsplit.device.frames import Camera
+from dpsplit.monitoring.camera_guarantees import describe_masks, group_cameras, weaken_guarantees
 from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.monitoring.privacy_report import describe_change
 from dpsplit.privacy.guarantees import compute_guarantees, compute_limits
@@ -39,10 +45,12 @@ def build_settings(name, fps=15, **options):
     return CameraSettings(name, limits.cap, math.ceil(limits.compute_max_spend(10)), fps, "1.0")
 
 
-async def record_run(room, device_id, profile_name, **fields):
+async def record_run(room, device_id, profile_name, mask_counts=(None,), **fields):
     async with open_operator_client(room.operator) as client:
-        account, settings = (await client.read_accounts([device_id]))[device_id], build_settings(profile_name)
-        account = msgspec.structs.replace(account, settings=settings, weakest_settings=settings, **fields)
+        account = (await client.read_accounts([device_id]))[device_id]
+        runs = [msgspec.structs.replace(build_settings(profile_name), mask_count=count) for count in mask_counts]
+        weakest = functools.reduce(merge_weakest_settings, runs)
+        account = msgspec.structs.replace(account, settings=runs[-1], weakest_settings=weakest, **fields)
         await client.store.commit_transaction(
             Transaction({}, {records.get_account_key(device_id): encode_message(account)})
         )
@@ -52,7 +60,7 @@ async def record_run(room, device_id, profile_name, **fields):
 async def test_the_report_leads_with_the_worst_camera_and_keeps_the_kinds_of_claim_apart(tmp_path):
     async with ControlRoom(tmp_path).run_servers((*DEFAULT_ROLES, Role.COORDINATOR)) as room:
         await room.enroll_devices("bus-1", "gate-2", "spare")
-        await record_run(room, "bus-1", "balanced", feature_spend=5000, frozen=FROZEN)
+        await record_run(room, "bus-1", "balanced", (0, 2), feature_spend=5000, frozen=FROZEN)
         await record_run(room, "gate-2", "accurate", feature_spend=777_000)
         await room.run_command("revoke", "gate-2")
         await apply_layouts(room.operator, {"bus-1": msgspec.structs.replace(LAYOUT, zones=())}, reason=MARKUP)
@@ -70,12 +78,24 @@ async def test_the_report_leads_with_the_worst_camera_and_keeps_the_kinds_of_cla
         kind.upper().replace("_", " ") for kind in report["claims"]
     ]
     assert "1 active, 1 revoked, 1 that never ran" in text
+    assert re.search(r"gate-2 .* masks unknown *\nbus-1 .* 2 masks, earlier 0", text)
+    assert [(item["profile"], item["network"], len(item["measurements"])) for item in report["audits"]] == [
+        ("accurate", "large", 0),
+        ("accurate", "small", 0),
+        ("balanced", "large", 1),
+        ("balanced", "small", 1),
+    ]
+    assert re.search(r"profile accurate:\nNot measured", text) and re.search(r"secret +face .* 10.2% +100.0%", text)
     assert not re.search(r"True|False|\w_\w|[0-9a-f]{20}|\d{7}", text.partition("OPERATOR ACTIONS")[2])
     async with open_page((tmp_path / "report.html").as_uri(), viewport=PHONE_VIEWPORT) as page:
         await expect(page.locator(".summary")).to_contain_text("epsilon 64.00")
         await expect(page.locator(".claim")).to_have_text(["Proved", "Enforced", "Measured", "Not protected"])
         await expect(page.locator("#groups strong")).to_have_text(["accurate", "balanced"])
         await expect(page.locator("#spend")).to_contain_text("777")
+        await expect(page.locator(".audit").first).to_contain_text("Not measured")
+        await expect(page.locator(".audit").nth(2)).to_contain_text("10.2%")
+        await expect(page.locator("#masks")).to_contain_text("1 cameras had masks")
+        await expect(page.locator("div.cameras", has_text="bus-1:").first).to_contain_text("2 masks, earlier 0")
         await expect(page.locator("#frozen")).to_contain_text("rho 1,234")
         await expect(page.locator(".log strong")).to_have_text(
             ["Enrol", "Set lines and zones", "Revoke", "Set lines and zones"]
@@ -113,6 +133,33 @@ def test_no_camera_exceeds_the_reported_guarantees(fps, options):
     record = type("Record", (), {"weakest_settings": build_settings("accurate", fps, **options)})
     reported, actual = weaken_guarantees(compute_epsilons("strict"), [record]), compute_epsilons("accurate", **options)
     assert all(reported[name].epsilon >= actual[name].epsilon - 1e-9 for name in actual)
+
+
+@pytest.mark.parametrize(
+    ("mask_counts", "has_unreported_runs", "expected_text"),
+    [
+        ((1, 1), False, "1 mask"),
+        ((3, 0), False, "no masks"),
+        ((3, 1, 2), False, "2 masks, earlier 1"),
+        ((None, 2), False, "2 masks, earlier unknown"),
+        ((0, None, 2), False, "2 masks, earlier 0"),
+        ((2,), True, "2 masks, earlier unknown"),
+    ],
+)
+def test_masks_are_reported_with_the_fewest_of_any_run(mask_counts, has_unreported_runs, expected_text):
+    runs = [msgspec.structs.replace(build_settings("balanced"), mask_count=count) for count in mask_counts]
+    record = types.SimpleNamespace(
+        device_id="camera",
+        settings=runs[-1],
+        weakest_settings=functools.reduce(merge_weakest_settings, runs),
+        has_unreported_runs=has_unreported_runs,
+    )
+    assert describe_masks(group_cameras([record])[0]["cameras"][0]) == expected_text
+
+
+def test_device_reports_the_number_of_its_masks():
+    view = CameraView(fps=15, warp_secret=None, masks=((0, 0, 8, 8), (16, 16, 32, 32)))
+    assert Camera(view=view).build_settings(PrivacySettings()).mask_count == 2
 
 
 def test_the_log_is_in_words():

@@ -239,7 +239,15 @@ def merge_weakest_settings(earlier: CameraSettings | None, later: CameraSettings
         max(later, earlier, key=lambda settings: settings.max_frame_cost),
         max_window_cost=max(earlier.max_window_cost, later.max_window_cost),
         fps=max(earlier.fps, later.fps),
+        mask_count=_merge_mask_counts(earlier.mask_count, later.mask_count),
     )
+
+
+def _merge_mask_counts(earlier: int | None, later: int | None) -> int | None:
+    """Return the fewest masks of any run. If one run's number is unknown, so is that, unless the other had none."""
+    if earlier is None or later is None:
+        return 0 if 0 in (earlier, later) else None
+    return min(earlier, later)
 
 
 def is_grant_recorded(account: Account | None, grant: Grant) -> bool:

@@ -14,7 +14,6 @@ from dpsplit.device.network_pacer import MAX_STRIDE
 from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
 
-_MIN_CONTROL_GAIN = 0.1  # of the range between chance and certainty
 _ACCESS_TITLES = {
     "released": "10 s of releases",
     "unlimited": "Releases without a time limit",
@@ -80,10 +79,12 @@ def _print_timing(report: dict[str, Any]) -> None:
 
 def _check_controls(attackers: dict[str, dict[str, dict[str, Any]]]) -> None:
     """Raise if even the best attacker has missed the planted leak of a scenario."""
+    from dpsplit.monitoring.audit_records import is_control_effective
+
     failed_names = [
         name
         for name, row in (attackers["known_secret"] | attackers["door"]).items()
-        if row["control_rate"] < row["chance_rate"] + _MIN_CONTROL_GAIN * (1 - row["chance_rate"])
+        if not is_control_effective(row["control_rate"], row["chance_rate"])
     ]
     if failed_names:
         raise DpsplitError(
@@ -178,7 +179,7 @@ def audit_model(
         "duration_s": duration or APPEARANCE_DURATION_S,
         "has_real_faces": faces is not None,
         "has_real_footage": bool(video),
-        "has_real_doors": bool(door_video),
+        "chance_rates": {subject: 1 / len(gallery) for subject, gallery in target.galleries.items()},
     }
     report |= trained | {"attackers": attackers}
     (print_json if as_json else _print_summary)(report)

@@ -24,16 +24,24 @@ def create_privacy_report(
     output_path: Annotated[
         Path | None, typer.Option("--output", dir_okay=False, help="Write a printable HTML report to this file.")
     ] = None,
+    audit_paths: Annotated[
+        list[Path] | None,
+        typer.Option(
+            "--audit", help="Include this output of `dpsplit audit --json` for the serving model. Repeatable."
+        ),
+    ] = None,
     configuration_path: ConfigurationOption = Path(),
 ) -> Result:
-    """Print what is claimed, the guarantee of each camera, the spend and the log of operator actions."""
+    """Print what is claimed, the audits' rates, each camera's guarantee and masks, the spend and the log."""
+    from dpsplit.monitoring.audit_records import read_audit_file
     from dpsplit.monitoring.privacy_report import build_privacy_report
 
     if output_path and output_path.suffix.lower() not in ("", ".html", ".htm"):
         raise InvalidInputError(
             f"--output {output_path}: the report is HTML, so its name must end in .html; a browser prints it as PDF"
         )
-    report, model = run_with_client(runtime, build_privacy_report)
+    audits = list(map(read_audit_file, audit_paths or ()))
+    report, model = run_with_client(runtime, lambda client: build_privacy_report(client, audits))
     report["warnings"] += _list_approval_key_warnings(configuration_path)
     for warning in report["warnings"]:
         print_note(f"warning: {warning}")
@@ -76,7 +84,7 @@ def _list_approval_key_warnings(configuration_path: Path) -> list[str]:
 
 
 def _format_report(report: dict[str, Any]) -> Iterator[str]:
-    from dpsplit.monitoring import privacy_report
+    from dpsplit.monitoring import camera_guarantees, privacy_report
 
     yield f"Privacy report, {format_time(report['created_at_s'])}, model version {report['model_version']}"
     yield f"Cameras: {privacy_report.describe_camera_counts(report['camera_counts'])}"
@@ -85,14 +93,18 @@ def _format_report(report: dict[str, Any]) -> Iterator[str]:
         if kind == "proved":
             yield f"\nThe worst of all cameras and the configured profile, {report['configured_profile']}:"
             yield from format_guarantees(report["guarantees"])
+        elif kind == "measured":
+            yield from _format_audits(report["audits"])
 
     yield "\nCAMERAS (each under its weakest settings so far, the worst first)"
     rows = []
     for group in report["camera_groups"]:
         epsilons = [format_epsilon(group["frame_epsilon"]), format_epsilon(group["appearance_epsilon"])]
-        rows += [[camera["device_id"], group["profile"], f"{group['fps']:g}", *epsilons] for camera in group["cameras"]]
-    rows += [[device_id, "none reported", "-", "-", "-"] for device_id in report["cameras_without_settings"]]
-    yield from format_table(["Camera", "Profile", "Frames/s", "Epsilon, one release", "Epsilon, 10 s"], rows)
+        settings = [group["profile"], f"{group['fps']:g}", *epsilons]
+        rows += [[item["device_id"], *settings, camera_guarantees.describe_masks(item)] for item in group["cameras"]]
+    rows += [[device_id, "none reported", "-", "-", "-", "-"] for device_id in report["cameras_without_settings"]]
+    yield from format_table(["Camera", "Profile", "Frames/s", "Epsilon, one release", "Epsilon, 10 s", "Masks"], rows)
+    yield textwrap.fill(privacy_report.describe_mask_counts(report["mask_counts"]), _LINE_WIDTH)
     yield from _format_list("LIMITS", report["limits"])
 
     yield "\nSPEND (of every camera that has ever run, revoked ones included)"
@@ -117,6 +129,18 @@ def _format_report(report: dict[str, Any]) -> Iterator[str]:
         action, changes = privacy_report.describe_action(row["action"]), _format_changes(row["changes"])
         rows.append([format_time(row["time_s"]), row["operator"], action, row["reason"], changes])
     yield from format_table(["Time", "Operator", "Action", "Reason", "Changes"], rows)
+
+
+def _format_audits(audits: list[dict[str, Any]]) -> Iterator[str]:
+    from dpsplit.monitoring import audit_records, privacy_report
+
+    for audit in audits:
+        yield f"\n{privacy_report.describe_audit(audit)}:"
+        for measurement in audit["measurements"]:
+            yield textwrap.fill(measurement["description"], _LINE_WIDTH)
+            yield from format_table(audit_records.RATE_COLUMNS, map(audit_records.format_rate, measurement["rates"]))
+        if not audit["measurements"]:
+            yield textwrap.fill(privacy_report.UNAUDITED_NOTE, _LINE_WIDTH)
 
 
 def _format_list(title: str, items: Iterable[str]) -> list[str]:

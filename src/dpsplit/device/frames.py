@@ -68,6 +68,7 @@ class Camera:
             max_window_cost=math.ceil(limits.compute_max_spend(APPEARANCE_DURATION_S)),
             fps=limits.fps,
             software_version=get_software_version(),
+            mask_count=len(self.view.masks),
         )
 
 

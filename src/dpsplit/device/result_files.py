@@ -2,7 +2,6 @@
 
 import contextlib
 import io
-import itertools
 import logging
 import math
 import os
@@ -18,7 +17,7 @@ import msgspec
 from dpsplit.common.errors import DpsplitError
 from dpsplit.device.frames import DetectionResult
 from dpsplit.device.problem_log import ProblemLog
-from dpsplit.device.results import HANDOVER_TIMEOUT_S, FrameResult, ResultFormat, finalize_result
+from dpsplit.device.results import HANDOVER_TIMEOUT_S, Box, FrameResult, ResultFormat, finalize_result
 from dpsplit.device.transitions import DeliverResult
 from dpsplit.privacy.accounting import convert_cost_to_epsilon
 from dpsplit.protocol.feed_messages import FeedBox, FeedTrack, TrackedFrame
@@ -37,16 +36,12 @@ def create_private_file(path: Path) -> None:
         path.chmod(0o600)
 
 
-class _BoxFields(msgspec.Struct, omit_defaults=True, gc=False):
-    """A `Box` as a JSON object."""
-
-    class_name: str
-    score: float
-    x0: float
-    y0: float
-    x1: float
-    y1: float
-    track_id: int | None = None
+def _describe_box(box: Box) -> dict[str, Any]:
+    """Return its JSON object, which has a `track_id` only if the box has one."""
+    fields = box._asdict()
+    if box.track_id is None:
+        del fields["track_id"]
+    return fields
 
 
 class LineFile:
@@ -67,7 +62,7 @@ class LineFile:
             return self._is_closed or self._write_content(content, expires_at_s)
 
     def write_result(self, result: FrameResult, expires_at_s: float = math.inf) -> bool:
-        return self.write_line(vars(result) | {"boxes": [*itertools.starmap(_BoxFields, result.boxes)]}, expires_at_s)
+        return self.write_line(vars(result) | {"boxes": [*map(_describe_box, result.boxes)]}, expires_at_s)
 
     def write_live_result(self, result: FrameResult, captured_at_s: float) -> FrameResult:
         """Return the result as written. It is local if its encoding or a full pipe has taken it past the deadline."""
@@ -156,9 +151,9 @@ class FeedLines:
             if len(entries) > _MAX_UNMATCHED_COUNT:
                 del entries[next(iter(entries))]
 
-    def _convert_boxes(self, boxes: Sequence[FeedBox | FeedTrack]) -> list[_BoxFields]:
+    def _convert_boxes(self, boxes: Sequence[FeedBox | FeedTrack]) -> list[dict[str, Any]]:
         return [
-            _BoxFields(box.class_name, round(box.score, 3), *corners, getattr(box, "track_id", None))
+            _describe_box(Box(box.class_name, round(box.score, 3), *corners, getattr(box, "track_id", None)))
             for box in boxes
             if (corners := self._format.map_corners(box.box))
         ]

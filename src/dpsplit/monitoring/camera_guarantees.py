@@ -26,10 +26,36 @@ def group_cameras(records: Iterable[DeviceRecord]) -> list[dict[str, Any]]:
             "fps": key.fps,
             "frame_epsilon": convert_cost_to_epsilon(key.max_frame_cost),
             "appearance_epsilon": convert_cost_to_epsilon(key.max_window_cost),
-            "cameras": [{"device_id": record.device_id} for record in members],
+            "cameras": list(map(_describe_camera, members)),
         }
         for key, members in sorted(_group_records(records).items(), reverse=True)
     ]
+
+
+def _describe_camera(record: DeviceRecord) -> dict[str, Any]:
+    """`mask_count` is that of the latest run, and `min_mask_count` the fewest of any run. None means unknown."""
+    weakest = record.weakest_settings
+    is_history_known = weakest and not (record.has_unreported_runs and weakest.mask_count)
+    return {
+        "device_id": record.device_id,
+        "mask_count": record.settings.mask_count if record.settings else None,
+        "min_mask_count": weakest.mask_count if weakest and is_history_known else None,
+    }
+
+
+def describe_masks(camera: dict[str, Any]) -> str:
+    count = camera["mask_count"]
+    if not count:
+        return "masks unknown" if count is None else "no masks"
+    text = "1 mask" if count == 1 else f"{count} masks"
+    if camera["min_mask_count"] is None:
+        return f"{text}, earlier unknown"
+    return text if camera["min_mask_count"] >= count else f"{text}, earlier {camera['min_mask_count']}"
+
+
+def count_masked_cameras(groups: Iterable[dict[str, Any]]) -> dict[str, int]:
+    counts = [camera["mask_count"] for group in groups for camera in group["cameras"]]
+    return {"masked": sum(map(bool, counts)), "unmasked": counts.count(0), "unknown": counts.count(None)}
 
 
 def weaken_guarantees(configured: dict[str, Guarantee], records: Iterable[DeviceRecord]) -> dict[str, Guarantee]:

@@ -13,7 +13,7 @@ from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_RATE_HZ, FRAME_WIDTH, en
 from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.view import CameraView
-from dpsplit.monitoring import privacy_report
+from dpsplit.monitoring import audit_records, camera_guarantees, privacy_report
 from dpsplit.privacy.accounting import format_epsilon
 from dpsplit.privacy.profiles import PROFILE_EPSILONS, get_profile
 from dpsplit.privacy.release import create_release
@@ -34,6 +34,10 @@ def render_privacy_page(report: dict[str, Any], graphs: Graphs, model: Model) ->
         "count": "{:,.0f}".format,
         "group_changes": _group_changes,
         "describe_action": privacy_report.describe_action,
+        "describe_audit": privacy_report.describe_audit,
+        "describe_masks": camera_guarantees.describe_masks,
+        "describe_mask_counts": privacy_report.describe_mask_counts,
+        "format_rate": audit_records.format_rate,
         "describe_camera_counts": privacy_report.describe_camera_counts,
     }
     profile_name = report["profile"] if report["profile"] in PROFILE_EPSILONS else report["configured_profile"]
@@ -43,6 +47,8 @@ def render_privacy_page(report: dict[str, Any], graphs: Graphs, model: Model) ->
         picture_profile=profile_name,
         frame_size=(FRAME_WIDTH, FRAME_HEIGHT),
         claim_titles=privacy_report.CLAIM_TITLES,
+        rate_columns=audit_records.RATE_COLUMNS,
+        unaudited_note=privacy_report.UNAUDITED_NOTE,
         frozen_note=privacy_report.FROZEN_NOTE,
     )
 

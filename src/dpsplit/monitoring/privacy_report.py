@@ -1,6 +1,7 @@
 """The report for a data protection officer: what is claimed, its limits, the spend and the operators' actions."""
 
 import collections
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
@@ -10,7 +11,7 @@ from dpsplit.administration.operator_client import OperatorClient
 from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.detector.model import Model, load_packaged_model, parse_model
 from dpsplit.feed.camera_setups import list_actions
-from dpsplit.monitoring import camera_guarantees
+from dpsplit.monitoring import audit_records, camera_guarantees
 from dpsplit.privacy.accounting import DEFAULT_DELTA, convert_cost_to_epsilon, convert_cost_to_rho
 from dpsplit.privacy.guarantees import compute_guarantees, compute_limits
 from dpsplit.protocol.account_messages import BudgetTotals, FleetSummary
@@ -33,8 +34,10 @@ CLAIMS = {
     "measured": (
         "Another face or plate moves a box by a fraction of a pixel. What attackers can read from that is measured, "
         "and not proved.",
-        "This report runs no attack. `dpsplit audit` measures, for a model and a profile, how often each attacker "
-        "identifies a face or reads a plate, beside the rate of guessing. File its output with this report.",
+        "The rates are how often an attacker identified a face, or one character of a plate. A long stay is 5 minutes "
+        "for a face, and an hour for a plate. A failed attack proves no bound.",
+        "This report runs no attack. It shows an audit only for exactly the weights and the profile on which that was "
+        "run. The rates say nothing about any other version, earlier or later, that a camera runs.",
     ),
     "not_protected": (
         "An object's class, position, size and path. Tracks are personal data: someone who knows a person's route can "
@@ -54,6 +57,9 @@ LIMITS = (
     "The training figure holds if the party that runs the aggregation helper does not collude with the operator. The "
     "data on which a base model was trained has no privacy guarantee.",
     "Spend counts all budget that was granted, used or not. Write access to a server's disk can bypass the log.",
+)
+UNAUDITED_NOTE = (
+    "Not measured. Run `dpsplit audit --json` with this model, network and profile, and pass its output to --audit."
 )
 FROZEN_NOTE = (
     "Releases 0.1 and 0.2 sent noised features, and bounded one face-sized region of the picture in the unit rho. That "
@@ -83,7 +89,9 @@ _FIELD_FORMATS = {
 _OMITTED_FIELD_SUFFIXES = ("digest", "sha256", "layout", "_at_s")
 
 
-async def build_privacy_report(client: OperatorClient) -> tuple[dict[str, Any], Model]:
+async def build_privacy_report(
+    client: OperatorClient, own_audits: Sequence[audit_records.AuditRecord] = ()
+) -> tuple[dict[str, Any], Model]:
     """Return the report and the latest model. Revoked cameras count: what they released stays released."""
     configuration, registry = client.runtime.configuration, RegistryClient(client.runtime)
     accounts = list((await client.read_accounts()).values())
@@ -111,6 +119,7 @@ async def build_privacy_report(client: OperatorClient) -> tuple[dict[str, Any], 
         for record, account in zip(records, accounts, strict=True)
     )
     summary = summarize_fleet(accounts)
+    profiles = [group["profile"] for group in groups] or [configuration.privacy.profile]
     report = {
         "created_at_s": client.runtime.get_wall_time_s(),
         "profile": groups[0]["profile"] if groups else configuration.privacy.profile,
@@ -122,7 +131,9 @@ async def build_privacy_report(client: OperatorClient) -> tuple[dict[str, Any], 
         "claims": CLAIMS,
         "guarantees": {name: item._asdict() for name, item in guarantees.items()},
         "camera_counts": {name: states[name] for name in ("active", "exhausted", "closed", "revoked", "never_ran")},
+        "audits": audit_records.match_records(model, profiles, own_audits),
         "camera_groups": groups,
+        "mask_counts": camera_guarantees.count_masked_cameras(groups),
         "cameras_without_settings": [record.device_id for record in records if not record.weakest_settings],
         "unreported_cameras": unreported_ids,
         "limits": LIMITS,
@@ -159,6 +170,17 @@ def describe_camera_counts(counts: dict[str, int]) -> str:
     return ", ".join(
         f"{count:,} {labels.get(name, name)}" for name, count in counts.items() if count or name == "active"
     )
+
+
+def describe_mask_counts(counts: dict[str, int]) -> str:
+    return (
+        f"In their latest run, {counts['masked']:,} cameras had masks, which hide a part of the picture from the "
+        f"detector, {counts['unmasked']:,} had none, and {counts['unknown']:,} did not report that."
+    )
+
+
+def describe_audit(audit: dict[str, Any]) -> str:
+    return f"The {audit['network']} network (SHA-256 {audit['network_digest'][:16]}), profile {audit['profile']}"
 
 
 def describe_action(name: str) -> str:

@@ -48,6 +48,7 @@ class CameraSettings(Struct, frozen=True, array_like=True):
     max_window_cost: Count
     fps: _Size
     software_version: _ShortText
+    mask_count: Count | None = None  # None for a run of an earlier release
 
 
 class FrozenSettings(Struct, frozen=True, array_like=True):
