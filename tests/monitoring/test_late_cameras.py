@@ -10,7 +10,7 @@ import pytest
 import yaml
 from playwright.async_api import expect
 
-from dpsplit.feed.cameras import CameraTable
+from dpsplit.feed.cameras import ALERT_DESCRIPTIONS, CameraTable
 from dpsplit.launcher.roles import SERVER_ROLES
 from dpsplit.protocol.control_room_messages import CamerasRequest
 from dpsplit.protocol.feed_messages import FLAG_HOLD_S, StreamLiveness
@@ -111,6 +111,12 @@ def test_alert_outlasts_a_restart_and_ends_after_its_cause():
             ("slow_link", 1000)
         ]
     assert not report_camera(table, 1005 + FLAG_HOLD_S, None).alerts
+
+
+def test_manual_has_an_action_for_every_alert_and_rule():
+    names = [rule["alert"] for group in yaml.safe_load(RULES_PATH.read_text())["groups"] for rule in group["rules"]]
+    text = (ROOT / "docs" / "on-call.md").read_text()
+    assert [name for name in (*ALERT_DESCRIPTIONS, *names) if f"`{name}`" not in text] == []
 
 
 @pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not installed")

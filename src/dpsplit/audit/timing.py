@@ -45,6 +45,7 @@ FEATURE_NAMES = (
     "remaining_ms",
     "round_trip_ms",
     "late_percent",
+    "outcome_increase",
     "cost",
     "size_bytes",
     "transmission_count",

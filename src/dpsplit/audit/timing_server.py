@@ -26,6 +26,7 @@ from dpsplit.protocol import budget_messages, datagrams, messages, round_message
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.signatures import Signed, Signer
+from dpsplit.protocol.timeliness import OUTCOME_COUNT, OUTCOME_MODULUS
 from dpsplit.transport.binding import bind_sockets
 from dpsplit.transport.datagram_server import DatagramServer
 from dpsplit.transport.rpc_server import Handlers, serve_methods
@@ -52,6 +53,8 @@ class Observation:
     late_percent: int
     cost: int
     size_bytes: int
+    outcome_count: int = 0
+    outcome_increase: int = 0  # since the previous release that stated the same counter
     transmission_count: int = 1
     close_time_s: float | None = None  # how long the device took to close a connection just after the reply
     later_close_time_s: float | None = None  # the same while a live camera detects its next frame
@@ -207,7 +210,10 @@ class TimingServer:
                 header.late_percent,
                 header.cost,
                 len(datagram),
+                header.outcome_count,
             )
+            earlier = self.observations.get(header.sequence - OUTCOME_COUNT, observation)
+            observation.outcome_increase = (header.outcome_count - earlier.outcome_count) % OUTCOME_MODULUS
             self.observations[header.sequence] = observation
             if header.sequence % _LOSS_INTERVAL >= _LOSS_COUNT:
                 self._time_reply(observation, send_reply)
