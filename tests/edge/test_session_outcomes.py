@@ -126,11 +126,18 @@ def test_recording_has_no_timeliness(monkeypatch):
 @pytest.mark.parametrize(("is_network_large", "expected_network"), [(False, "small"), (True, "large")])
 def test_network_follows_the_cell_of_a_slow_board(monkeypatch, is_network_large, expected_network):
     camera = Camera(monkeypatch, camera=structs.replace(FIXED_CAMERA, is_network_large=is_network_large))
-    camera.run_seconds(2, is_slow=True)
-    assert camera.liveness.network is None
     camera.run_seconds(15, is_slow=True)
     assert camera.liveness.network == expected_network
     camera.run_seconds(15, is_slow=True, status=COVERED_STATUS)
     assert (camera.liveness.view_state, camera.liveness.network) == ("covered", expected_network)
     camera.run_seconds(15)
     assert camera.liveness.network == "large"
+
+
+def test_network_is_unknown_at_the_start_and_while_slots_are_missed(camera):
+    camera.run_seconds(2)
+    assert camera.liveness.network is None
+    camera.run_seconds(15)
+    assert camera.liveness.network == "large"
+    camera.run_seconds(15, missed_count=FPS, is_slow=True)
+    assert camera.liveness.network is None

@@ -206,7 +206,7 @@ async def test_the_tiles_claim_nothing_once_the_page_s_server_has_stopped(tmp_pa
         async with serve_page(tmp_path, SERVER_ROLES) as (_, url):
             page = await stack.enter_async_context(open_page(url))
             await expect(get_part(page, "tiles")).to_contain_text("6 of 6")
-        await expect(get_part(page, "tiles").locator("strong")).to_have_text(["\N{EN DASH}"] * 5)
+        await expect(get_part(page, "tiles").locator("strong")).to_have_text(["\N{EN DASH}"] * 6)
 
 
 @requires_chromium

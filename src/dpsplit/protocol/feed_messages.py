@@ -91,7 +91,7 @@ class StreamLiveness(Struct, array_like=True, gc=False):
     aspect_ratio: float
     fps: Annotated[float, Meta(gt=0)]
     timeliness: Timeliness | None = None  # None without recent frames
-    network: NetworkName | None = None  # None in a session's first seconds
+    network: NetworkName | None = None  # None in a session's first seconds, and while many slots are missed
 
 
 class LivenessReport(Struct):

@@ -19,6 +19,8 @@ from dpsplit.tracking.scene_states import COVERED, MOVED, SLOW_BOARD
 _MAX_FRAME_COUNT = 300
 # The head needs three cells of a slow board, and the lowest level drops one in five.
 _MIN_NETWORK_FRAME_COUNT = 6 * STATUS_INTERVAL
+_MAX_DECOY_WEIGHT = 1.5  # of one decoy in the estimate of missed slots
+_MAX_NETWORK_MISSED_FRACTION = 0.25  # a missed slot carries no such cell
 _NETWORK_NAMES: tuple[NetworkName | None, ...] = (None, "large", "small")
 _LARGE_INDEX = _NETWORK_NAMES.index("large")
 _SMALL_INDEX = _NETWORK_NAMES.index("small")
@@ -31,7 +33,7 @@ class SessionOutcomes:
         self._window = OutcomeWindow(session_count, min_on_time_fraction=MIN_CAMERA_ON_TIME_FRACTION)
         self._stated_counts = np.zeros((session_count, len(Outcome)), np.uint16)
         self._on_time_fractions = np.zeros(session_count)  # of the latest stated outcomes
-        self._frame_counts = np.zeros(session_count)  # since the stream's start
+        self._frame_counts = np.zeros(session_count)  # since the start, or since many slots were last missed
         self._round_trips_ms = np.zeros(session_count, np.uint16)
         self._network_indexes = np.zeros(session_count, np.int8)
         self._is_live = np.zeros(session_count, np.bool_)
@@ -59,15 +61,18 @@ class SessionOutcomes:
         fractions = self._on_time_fractions[session_ids]
         np.divide(counts[:, Outcome.ON_TIME], frame_counts, out=fractions, where=frame_counts > 0)
         self._on_time_fractions[session_ids] = fractions
-        # A slot without its frame is on time for the link as often as any other.
-        missed_counts = totals["missed_slot_count"][session_ids] * fractions
+        missed_counts = totals["missed_slot_count"][session_ids]
         totals["missed_slot_count"][session_ids] = 0
-        counts[:, Outcome.ON_TIME] -= missed_counts
-        counts[:, Outcome.BOARD] += missed_counts
+        # A slot without its frame is on time for the link as often as any other.
+        counts[:, Outcome.ON_TIME] -= missed_counts * fractions
+        counts[:, Outcome.BOARD] += missed_counts * fractions
         counts *= self._is_live[session_ids, None]
         self._window.add_counts(session_ids, counts, now_s)
         self._round_trips_ms[session_ids] = records["round_trip_ms"][session_ids]
         self._frame_counts[session_ids] += frame_counts
+        self._frame_counts[
+            session_ids[missed_counts > _MAX_DECOY_WEIGHT + _MAX_NETWORK_MISSED_FRACTION * frame_counts]
+        ] = 0
         self._update_networks(session_ids, totals["state"][session_ids])
         return counts.sum(axis=0)
 
@@ -91,7 +96,8 @@ class SessionOutcomes:
 
     def _update_networks(self, session_ids: NDArray[np.intp], states: NDArray[np.int64]) -> None:
         """The states `covered` and `moved` hide that of a slow board."""
-        is_known = self._frame_counts[session_ids] >= _MIN_NETWORK_FRAME_COUNT
-        is_known &= (states != COVERED) & (states != MOVED)
-        is_small = (states == SLOW_BOARD) & ~self._is_network_large[session_ids]
-        self._network_indexes[session_ids[is_known]] = np.where(is_small, _SMALL_INDEX, _LARGE_INDEX)[is_known]
+        is_forced = self._is_network_large[session_ids]
+        indexes = _LARGE_INDEX * (is_forced | (self._frame_counts[session_ids] >= _MIN_NETWORK_FRAME_COUNT))
+        indexes[(states == SLOW_BOARD) & ~is_forced] = _SMALL_INDEX
+        is_visible = (states != COVERED) & (states != MOVED)
+        self._network_indexes[session_ids[is_visible]] = indexes[is_visible]
