@@ -16,13 +16,14 @@ from dpsplit.common.errors import (
     UnavailableError,
 )
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.partitions import Partition
 from dpsplit.store import blobs
 from dpsplit.store.backend import MAX_BATCH_ITEM_COUNT, NEW_SNAPSHOT
 from dpsplit.store.interface import ABSENT_REVISION, MAX_TRANSACTION_KEY_COUNT, MAX_VALUE_BYTES, Entry, Transaction
 from dpsplit.store.rollback import UPTIME_KEY
 from dpsplit.transport.network import Network
-from tests.support.control_room import poll_until
-from tests.support.deployment import Deployment
+from tests.support.control_room import poll_until, run_in_background
+from tests.support.deployment import Deployment, wait_until
 from tests.support.store import open_store, serve_store
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
@@ -225,3 +226,26 @@ async def test_damaged_blob_is_refused(store):
     await store.commit_transaction(Transaction({}, deletes=[key]))
     with pytest.raises(NotFoundError):
         await blobs.get_blob(store, "damaged/", digest)
+
+
+async def test_concurrent_scans_return_exactly_their_partitions(deployment, store):
+    names = [f"camera-{index}" for index in range(300)]
+    await put_values(store, {f"feed/{part}/{name}": name.encode() for part in "ab" for name in names})
+    requests = [("feed/a/", Partition(index, count)) for index, count in [(0, 1), (1, 2), (1, 4), (1, 4), (255, 256)]]
+    requests.append(("feed/b/", Partition(1, 2)))
+    async with open_store(deployment, Role.FEED) as feed_store:
+        results = await asyncio.gather(*(feed_store.scan_partition(*request) for request in requests))
+        with pytest.raises(PermissionDeniedError):
+            await feed_store.backend.scan_partition("accounts/", Partition(1, 2))
+    for (prefix, partition), entries in zip(requests, results, strict=True):
+        expected = {prefix + name: name.encode() for name in names if partition.has_device(name)}
+        assert {key: entry.value for key, entry in entries.items()} == expected
+
+
+async def test_client_returns_to_its_own_member(deployment, monkeypatch):
+    monkeypatch.setattr("dpsplit.store.remote_backend._BALANCE_INTERVAL_S", 0.01)
+    monkeypatch.setattr("dpsplit.store.remote_backend._BALANCE_TIMEOUT_S", 30)
+    async with open_store(deployment, Role.ACCOUNTANT) as store:
+        store.backend._index = len(deployment.configuration.store.members) - 1
+        async with run_in_background(store.balance_members()):
+            await wait_until(lambda: store.backend._index == 0)

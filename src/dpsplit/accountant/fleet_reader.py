@@ -6,6 +6,7 @@ so the primary accountants repeat its scan in the background, and answer from th
 
 import asyncio
 import bisect
+import functools
 import time
 from typing import NamedTuple, cast
 
@@ -26,6 +27,7 @@ from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Identity
 from dpsplit.protocol.messages import Empty
 from dpsplit.store.interface import Store
+from dpsplit.transport.rpc_client import retry_unavailable
 from dpsplit.transport.runtime import Runtime
 
 _MAX_SCAN_WAIT_S = 2.0
@@ -33,6 +35,7 @@ _MAX_SCAN_WAIT_S = 2.0
 _SCAN_LIFETIME_S_PER_ACCOUNT = 15 / 40_000
 _LARGE_FLEET_ACCOUNT_COUNT = 20_000
 _POLL_INTERVAL_S = 5.0
+_SMALL_FLEET_SCAN_INTERVAL_S = 30.0  # so that a fleet that has become large is noticed
 _PAGE_DEVICE_COUNT = 4096  # before the partition's filter
 
 
@@ -76,7 +79,8 @@ class FleetReader:
         while True:
             await asyncio.sleep(_POLL_INTERVAL_S)
             is_primary = any(item.name == self._runtime.name for item in self._runtime.fleet.primary_accountants)
-            if is_primary and (self._scan is None or self._is_fleet_large()):
+            is_recent = self._scan and time.monotonic() < self._scan.started_at_s + _SMALL_FLEET_SCAN_INTERVAL_S
+            if is_primary and (self._is_fleet_large() or not is_recent):
                 self._start_scan()
 
     def _is_fleet_large(self) -> bool:
@@ -107,8 +111,14 @@ class FleetReader:
         configuration = self._runtime.configuration
         device_ids: list[str] = []
         encoded_records: list[bytes] = []
+        is_last = False
         try:
-            async for accounts in records.iterate_accounts(self._store):
+            while not is_last:
+                after_key = records.get_account_key(device_ids[-1]) if device_ids else ""
+                read_page = functools.partial(self._store.read_page, records.ACCOUNT_PREFIX, after_key)
+                # A failover of the store must not discard the seconds of work that a large fleet has taken.
+                entries, is_last = await (retry_unavailable(read_page) if device_ids else read_page())
+                accounts = records.decode_entries(entries)
                 builder.add_accounts(accounts)
                 device_ids += (account.device_id for account in accounts)
                 encoded_records += (encode_message(build_device_record(item, configuration)) for item in accounts)

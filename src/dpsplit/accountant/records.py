@@ -16,13 +16,12 @@ from dpsplit.migrations.frozen_ledger import EarlierAccount, freeze_account
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.store import records as store_records
 from dpsplit.store.interface import ABSENT_REVISION, MIN_VERSION_KEY, ROUND_KEY, Entry, Store
+from dpsplit.store.records import READ_CHUNK_SIZE
 
 ACCOUNT_PREFIX = "accounts/"
 ACTION_PREFIX = "actions/"
 MODEL_ACTION_PREFIX = "models/actions/"  # written by the coordinator, which commits an operator's model
 LOG_PREFIXES = (ACTION_PREFIX, MODEL_ACTION_PREFIX)
-# Of accounts that are read by key at one time. The store's client fails a read that waits too long in its queue.
-READ_CHUNK_SIZE = 1024
 
 
 class RecordHeader(msgspec.Struct):
@@ -74,8 +73,7 @@ async def read_accounts(store: Store) -> dict[str, Account]:
 
 
 async def read_account_entries(store: Store, device_ids: Sequence[str]) -> dict[str, Entry | None]:
-    """Return the entries of up to `READ_CHUNK_SIZE` devices, by `device_id`."""
-    entries = await asyncio.gather(*(store.get_entry(get_account_key(device_id)) for device_id in device_ids))
+    entries = await store_records.read_entries(store, list(map(get_account_key, device_ids)))
     return dict(zip(device_ids, entries, strict=True))
 
 
@@ -106,10 +104,12 @@ class StoredVersions(NamedTuple):
 
 
 async def read_versions(store: Store) -> StoredVersions:
-    (latest_version, _), (min_version, _) = await asyncio.gather(
-        store_records.read_latest_entry(store), store_records.read_record(store, MIN_VERSION_KEY, int)
+    (latest_version, _), (min_version, _), (serving, _) = await asyncio.gather(
+        store_records.read_latest_entry(store),
+        store_records.read_record(store, MIN_VERSION_KEY, int),
+        store_records.read_serving_entry(store),
     )
-    serving_version = max((await store_records.read_serving_entry(store))[0].version, min_version or 0)
+    serving_version = max(serving.version, min_version or 0)
     return StoredVersions(max(latest_version, min_version or 0), min_version or 0, serving_version)
 
 

@@ -78,7 +78,7 @@ async def run_accountant(runtime: Runtime) -> None:
         }
         async with serve_methods(runtime, handlers, check_health=accountant.read_revision):
             runtime.emit_event(Ready())
-            await run_concurrently(accountant.follow_store(), fleet_reader.refresh_scans())
+            await run_concurrently(accountant.follow_store(), fleet_reader.refresh_scans(), store.balance_members())
 
 
 def _make_retryable(

@@ -51,7 +51,7 @@ from dpsplit.store.interface import (
     Store,
     Transaction,
 )
-from dpsplit.store.records import encode_record
+from dpsplit.store.records import READ_CHUNK_SIZE, encode_record
 from dpsplit.store.rollback import describe_rollback
 from dpsplit.store.statement_records import HEADER_KEY, encode_chunks, encode_statement, split_revocations
 from dpsplit.transport.rpc_client import retry_unavailable
@@ -320,8 +320,8 @@ class OperatorClient:
     async def _read_entries(self, device_ids: Collection[str]) -> dict[str, Entry | None]:
         names = list(device_ids)
         entries: dict[str, Entry | None] = {}
-        for start in range(0, len(names), records.READ_CHUNK_SIZE):
-            chunk = names[start : start + records.READ_CHUNK_SIZE]
+        for start in range(0, len(names), READ_CHUNK_SIZE):
+            chunk = names[start : start + READ_CHUNK_SIZE]
             entries |= await retry_unavailable(functools.partial(records.read_account_entries, self.store, chunk))
         return entries
 

@@ -68,6 +68,7 @@ class _Coordinator:
         self._serving = Serving(runtime, store, self._registry, self._builder.load_usable_model)
         self._leader: Leader | None = None
         self._repair_error = ""
+        self._content_reads: dict[int, asyncio.Task[bytes]] = {}  # by version, while they run
 
     async def serve_requests(self) -> None:
         handlers: Handlers = {
@@ -218,7 +219,18 @@ class _Coordinator:
         return await self._registry.read_manifest(await self._registry.read_unverified_version(version))
 
     async def _get_content(self, caller: Identity, version: int) -> bytes:
-        return await self._registry.read_content((await self._registry.read_unverified_version(version)).statement)
+        """All edges ask for a new version at once, so they share one read of the store."""
+
+        async def read_content() -> bytes:
+            try:
+                record = await self._registry.read_unverified_version(version)
+                return await self._registry.read_content(record.statement)
+            finally:
+                del self._content_reads[version]
+
+        if version not in self._content_reads:
+            self._content_reads[version] = asyncio.create_task(read_content())
+        return await asyncio.shield(self._content_reads[version])
 
     async def _commit_model(self, caller: Identity, request: CommitModelRequest) -> Signed:
         """Commit an import or a rollback with its log entry. A repeat returns the version that the first committed."""

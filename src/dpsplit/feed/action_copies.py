@@ -67,7 +67,8 @@ class ActionCopies:
             if rows:
                 await self._save_rows(sorted(rows, key=lambda row: entries[row[0]].revision))
             self._after_key = next(reversed(entries), self._after_key)
-            await asyncio.sleep(_PAUSE_FACTOR * (time.monotonic() - page_start_s) * (not is_last))
+            pause_factor = _PAUSE_FACTOR * max(1, partition.count // 4)  # every service reads every entry
+            await asyncio.sleep(pause_factor * (time.monotonic() - page_start_s) * (not is_last))
         self._after_key = start_key
 
     async def _save_rows(self, rows: list[tuple[str, bytes]]) -> None:

@@ -17,7 +17,7 @@ from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.control_room_messages import AlertKind, ChangeRequest
 from dpsplit.protocol.partitions import ALL_CAMERAS, Partition
 from dpsplit.store.interface import ABSENT_REVISION, MAX_VALUE_BYTES, Entry, Store, Transaction
-from dpsplit.store.records import decode_record, encode_record, read_record, verify_checksum
+from dpsplit.store.records import decode_record, encode_record, read_entries, read_record, verify_checksum
 
 CAMERA_PREFIX = "feed/cameras/"
 ACTION_PREFIX = "feed/actions/"
@@ -132,11 +132,7 @@ async def list_actions(store: Store) -> list[OperatorAction]:
 
 async def read_revisions(store: Store, device_ids: Sequence[str]) -> dict[str, int]:
     """Return the store's revision of each device's setup."""
-    keys = [CAMERA_PREFIX + device_id for device_id in device_ids]
-    if len(keys) > _TRANSACTION_CAMERA_COUNT * _CONCURRENT_TRANSACTION_COUNT:
-        entries = list(map((await store.scan_prefix(CAMERA_PREFIX)).get, keys))
-    else:
-        entries = await asyncio.gather(*map(store.get_entry, keys))
+    entries = await read_entries(store, [CAMERA_PREFIX + device_id for device_id in device_ids])
     return {name: entry.revision if entry else ABSENT_REVISION for name, entry in zip(device_ids, entries, strict=True)}
 
 

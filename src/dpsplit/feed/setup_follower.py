@@ -140,8 +140,12 @@ class SetupFollower:
                 prefix = "feed/"
             query = "SELECT key, value FROM store_entries WHERE key GLOB ? || '*'"
             copies = await self._thread.run_function(lambda: dict(state.connection.execute(query, [prefix])))
+        has_only_own_copies = all(map(self._is_own_key, copies))
         while True:
-            entries = await self._store.scan_prefix(prefix if copies else CAMERA_PREFIX)
+            if has_only_own_copies:
+                entries = await self._store.scan_partition(CAMERA_PREFIX, self._partition)
+            else:
+                entries = await self._store.scan_prefix(prefix)
             if not await restore_entries(
                 self._store, copies, entries, self._service_name, state.get_time_s(), self._partition
             ):

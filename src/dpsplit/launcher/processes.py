@@ -6,6 +6,7 @@ import contextlib
 import itertools
 import logging
 import os
+import shutil
 import signal
 from collections.abc import AsyncIterator, Callable, Container, Iterable, Sequence
 from pathlib import Path
@@ -26,12 +27,22 @@ from dpsplit.protocol.identity import Role
 
 START_TIMEOUT_S = 180
 STOP_TIMEOUT_S = 10
+_MAX_LOG_BYTES = 2**26
 _RESTART_DELAY_S = 1
 _OWN_ROLES = frozenset(SERVER_ROLES) - {Role.AGGREGATION_HELPER}  # another party runs the helper
 # Cameras and servers are separate machines in a deployment. On one machine, thousands of devices would starve a server.
 _DEVICE_NICENESS = 5
 
 _logger = logging.getLogger(__name__)
+
+
+def rotate_logs(directory: Path) -> None:
+    """Copy each log above `_MAX_LOG_BYTES` to NAME.1 and empty it, since its writers keep it open."""
+    for path in directory.glob("*.log"):
+        with contextlib.suppress(OSError):
+            if path.stat().st_size > _MAX_LOG_BYTES:
+                shutil.copy(path, path.with_name(f"{path.name}.1"))
+                os.truncate(path, 0)
 
 
 class Process:
@@ -163,9 +174,10 @@ class Launcher:
         await asyncio.gather(*(process.stop(timeout_s) for process in processes if process.exit_code is None))
 
     async def restart_exited_processes(self) -> NoReturn:
-        """Restart each process that exits, until cancelled."""
+        """Restart each process that exits, and bound the logs, until cancelled."""
         while True:
             await asyncio.sleep(_RESTART_DELAY_S)
+            await asyncio.to_thread(rotate_logs, self.log_directory)
             for process in [process for process in self.processes.values() if process.exit_code is not None]:
                 _logger.warning("restarting: %s", process.build_exit_error())
                 await self.start_process(process.role, process.name)

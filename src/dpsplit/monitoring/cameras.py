@@ -27,8 +27,9 @@ from dpsplit.protocol.control_room_messages import (
 from dpsplit.protocol.partitions import Partition
 from dpsplit.transport.runtime import Runtime
 
-MAX_LAYOUT_FILE_BYTES = 64 * 2**20
+MAX_LAYOUT_FILE_BYTES = 512 * 2**20  # 1.3 kB for each of 400,000 cameras
 _REQUEST_LAYOUT_COUNT = 128  # the largest layouts then fit one request
+_READ_LAYOUT_COUNT = 1024
 _MAX_NAMED_CONFLICT_COUNT = 10
 
 
@@ -123,11 +124,12 @@ async def apply_layouts(
     With `exported_digests`, raise ConflictError instead of overwriting a shape that was saved after that export.
     """
     await fetch_device_records(runtime, device_ids := list(layouts))
-    expected_layouts, batch_size = {}, _REQUEST_LAYOUT_COUNT
+    expected_layouts: dict[str, CameraLayout] = {}
+    batch_size = _REQUEST_LAYOUT_COUNT
     if exported_digests is not None:
-        layouts_request = LayoutsRequest(device_ids if len(device_ids) <= batch_size else None)
-        current_layouts = await call_feed_service(runtime, GET_LAYOUTS, layouts_request)
-        expected_layouts = {device_id: current_layouts.get(device_id, CameraLayout()) for device_id in device_ids}
+        for start in range(0, len(device_ids), _READ_LAYOUT_COUNT):
+            layouts_request = LayoutsRequest(device_ids[start : start + _READ_LAYOUT_COUNT])
+            expected_layouts |= await call_feed_service(runtime, GET_LAYOUTS, layouts_request)
         _check_export_is_current(layouts, expected_layouts, exported_digests)
         batch_size //= 2  # a request has two layouts per camera
 

@@ -31,7 +31,7 @@ Step = Literal["start", "switch", "finish"]
 
 STEPS: tuple[Step, ...] = get_args(Step)
 AUTHORITY_DIRECTORY_NAME = "authority"
-CERTIFICATE_LIFETIME_DAYS = 2 * 365
+CERTIFICATE_LIFETIME_DAYS = 6 * 365  # a default budget lasts five years, and only an operator can renew
 _AUTHORITY_LIFETIME_DAYS = 30 * 365
 # A board without a battery-backed clock starts in 1970.
 _VALIDITY_START = datetime.datetime(1969, 12, 31, tzinfo=datetime.UTC)

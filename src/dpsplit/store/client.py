@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator, Callable, Iterable
 from typing import Any, Self
 
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.partitions import ALL_CAMERAS, Partition
 from dpsplit.store import access
 from dpsplit.store.backend import (
     ENTRY_OVERHEAD_BYTES,
@@ -76,6 +77,17 @@ class StoreClient:
     async def commit_transaction(self, transaction: Transaction) -> int | None:
         access.check_transaction(self._role, transaction)
         return await self._commit_batcher.submit_item(transaction)
+
+    async def scan_partition(self, prefix: str, partition: Partition) -> dict[str, Entry]:
+        if partition == ALL_CAMERAS:
+            return await self.scan_prefix(prefix)
+        access.check_prefix(self._role, prefix)
+        assert isinstance(self.backend, RemoteBackend)
+        return await self.backend.scan_partition(prefix, partition)
+
+    async def balance_members(self) -> None:
+        assert isinstance(self.backend, RemoteBackend)
+        await self.backend.balance_members()
 
     async def report_rollback(self, evidence: str) -> None:
         assert isinstance(self.backend, RemoteBackend)

@@ -4,6 +4,8 @@ from collections.abc import AsyncIterator, Collection, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
+from dpsplit.protocol.partitions import Partition
+
 ABSENT_REVISION = 0
 MAX_VALUE_BYTES = 256 * 2**10
 MAX_TRANSACTION_KEY_COUNT = 32
@@ -54,6 +56,9 @@ class Store(Protocol):
 
     async def scan_prefix(self, prefix: str) -> dict[str, Entry]:
         """Return one consistent snapshot of the keys that start with `prefix`, in key order."""
+
+    async def scan_partition(self, prefix: str, partition: Partition) -> dict[str, Entry]:
+        """Like `scan_prefix`, for the keys in which a device of `partition` follows `prefix`. It can take a minute."""
 
     def iterate_pages(
         self, prefix: str, *, excluded_prefixes: tuple[str, ...] = ...

@@ -1,7 +1,8 @@
 """Typed records in a store. An unknown format is an error, never a default value."""
 
+import asyncio
 import zlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from typing import Literal, TypeVar
 
 from msgspec import Raw, Struct
@@ -14,6 +15,8 @@ from dpsplit.store.blobs import delete_keys
 from dpsplit.store.interface import ABSENT_REVISION, LATEST_VERSION_KEY, SERVING_VERSION_KEY, Entry, Store
 
 RESTORE_KEY = "rounds/restore"
+# Of keys that are read at one time. The store's client fails a read that waits too long in its queue.
+READ_CHUNK_SIZE = 1024
 _CHECKSUM_BYTES = 4
 _CHECKSUM_FIELD = {"checksum": bytes(_CHECKSUM_BYTES)}
 _CHECKSUM_HEADER = encode_message(_CHECKSUM_FIELD)[1:-_CHECKSUM_BYTES]
@@ -58,6 +61,14 @@ async def read_record(store: Store, key: str, record_type: type[RecordT]) -> tup
     """Return the record, or None if the key is absent, and the revision that a transaction must expect."""
     entry = await store.get_entry(key)
     return (decode_record(key, entry.value, record_type), entry.revision) if entry else (None, ABSENT_REVISION)
+
+
+async def read_entries(store: Store, keys: Sequence[str]) -> list[Entry | None]:
+    """Return the entry of each of any number of `keys`. They share no snapshot."""
+    entries: list[Entry | None] = []
+    for start in range(0, len(keys), READ_CHUNK_SIZE):
+        entries += await asyncio.gather(*map(store.get_entry, keys[start : start + READ_CHUNK_SIZE]))
+    return entries
 
 
 async def iterate_current_pages(store: Store, prefix: str) -> AsyncIterator[dict[str, Entry]]:

@@ -1,16 +1,18 @@
 """The procedures of a store member, and the backend that calls them on whichever member answers."""
 
 import asyncio
+import contextlib
 import random
 import time
 from typing import Annotated, NamedTuple
 
 from msgspec import Meta
 
-from dpsplit.common.errors import UnavailableError
+from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.method import Method, RequestT, ResponseT
+from dpsplit.protocol.partitions import Partition
 from dpsplit.store.access import MAX_KEY_BYTES
 from dpsplit.store.backend import MAX_BATCH_ITEM_COUNT, NO_SNAPSHOT, TARGET_BATCH_BYTES, Page
 from dpsplit.store.interface import MAX_TRANSACTION_KEY_COUNT, MAX_VALUE_BYTES, Entry, Transaction
@@ -23,6 +25,9 @@ _FAILOVER_TIMEOUT_S = 1.0
 _READ_RETRY_PERIOD_S = 2.5
 _RETRY_DELAY_S = 0.05
 _MIN_BYTES_PER_S = 2**20
+_BALANCE_INTERVAL_S = 5.0
+_BALANCE_TIMEOUT_S = 0.25
+PARTITION_SCAN_TIMEOUT_S = 120.0  # the scan that is running, and then the caller's
 
 _Keys = Annotated[list[str], Meta(max_length=MAX_BATCH_ITEM_COUNT)]
 _Transactions = Annotated[list[Transaction], Meta(max_length=MAX_BATCH_ITEM_COUNT)]
@@ -32,6 +37,11 @@ class ScanRequest(NamedTuple):
     prefix: str
     after_key: str
     snapshot_id: Annotated[int, Meta(ge=NO_SNAPSHOT, le=2**63 - 1)]
+
+
+class PartitionScanRequest(NamedTuple):
+    prefix: str
+    partition: Partition
 
 
 GET_ENTRIES = Method(
@@ -50,6 +60,9 @@ COMMIT_TRANSACTIONS = Method(
     max_request_bytes=2 * TARGET_BATCH_BYTES + MAX_TRANSACTION_KEY_COUNT * _MAX_ENTRY_BYTES,
 )
 SCAN_PAGE = Method("store_scan", ScanRequest, Page, _CLIENT_ROLES, max_response_bytes=2 * TARGET_BATCH_BYTES)
+SCAN_PARTITION = Method(
+    "store_scan_partition", PartitionScanRequest, dict[str, Entry], [Role.FEED], max_response_bytes=2**29
+)
 REPORT_ROLLBACK = Method("store_report_rollback", str, Empty, [Role.ACCOUNTANT, Role.OPERATOR])  # takes the evidence
 
 
@@ -60,6 +73,7 @@ class RemoteBackend:
     """
 
     def __init__(self, runtime: Runtime) -> None:
+        self._runtime = runtime
         self._client = runtime.client
         self._endpoints = runtime.fleet.get_endpoints(Role.STORE)
         self._index = random.randrange(len(self._endpoints))
@@ -83,6 +97,36 @@ class RemoteBackend:
     async def scan_page(self, prefix: str, after_key: str, snapshot_id: int) -> Page:
         request = ScanRequest(prefix, after_key, snapshot_id)
         return await self._read_from_any_member(SCAN_PAGE, request, TARGET_BATCH_BYTES)
+
+    async def scan_partition(self, prefix: str, partition: Partition) -> dict[str, Entry]:
+        """Its timeout is long, so a member that stops answering other reads meanwhile ends it."""
+        await self.get_entries([])
+        endpoint, request = self._endpoints[self._index], PartitionScanRequest(prefix, partition)
+        call = asyncio.create_task(
+            self._client.call_method(endpoint, SCAN_PARTITION, request, timeout_s=PARTITION_SCAN_TIMEOUT_S)
+        )
+        try:
+            while not (await asyncio.wait([call], timeout=_FAILOVER_TIMEOUT_S))[0]:
+                await self._client.call_method(endpoint, GET_ENTRIES, [])
+            return call.result()
+        finally:
+            call.cancel()
+
+    async def balance_members(self) -> None:
+        """Return to this server's own member whenever that answers promptly, until cancelled.
+
+        Otherwise the servers of a role would stay on the member that served first, or on which a failover ended.
+        """
+        runtime = self._runtime
+        while True:
+            await asyncio.sleep(_BALANCE_INTERVAL_S)
+            rank = sum(endpoint.name < runtime.name for endpoint in runtime.fleet.get_endpoints(runtime.role))
+            if (index := rank % len(self._endpoints)) != self._index:
+                with contextlib.suppress(DpsplitError):
+                    await self._client.call_method(
+                        self._endpoints[index], GET_ENTRIES, [], timeout_s=_BALANCE_TIMEOUT_S
+                    )
+                    self._index = index
 
     async def report_rollback(self, evidence: str) -> None:
         await self._read_from_any_member(REPORT_ROLLBACK, evidence)

@@ -1,6 +1,7 @@
 """Serves a backend to the other roles, each within its own key prefixes."""
 
 import asyncio
+import collections
 import contextlib
 import logging
 import time
@@ -11,8 +12,10 @@ from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.fleet_statement import GET_STATEMENT, StatementRequest, StatementResponse
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.messages import Empty
+from dpsplit.protocol.partitions import MAX_PARTITION_COUNT, hash_device
 from dpsplit.store import access, remote_backend
 from dpsplit.store.backend import Backend, Page
+from dpsplit.store.batching import Batcher
 from dpsplit.store.client import StoreClient
 from dpsplit.store.interface import ABSENT_REVISION, COMPLETE_KEY, MIN_VERSION_KEY, ROLLBACK_KEY, Entry, Transaction
 from dpsplit.store.records import decode_record
@@ -44,11 +47,16 @@ class StoreService:
         self.space_problem = ""  # while it is set, only operators add values
         self._state_expires_at_s = 0.0
         self._state_change_count = 0
+        # Every feed service reads its cameras' setups at its start. Those that start together share one scan.
+        self._partition_batcher = Batcher(
+            self._scan_partitions, max_running_count=1, max_wait_s=remote_backend.PARTITION_SCAN_TIMEOUT_S
+        )
         self.handlers: Handlers = {
             GET_STATEMENT: self._get_statement,
             remote_backend.GET_ENTRIES: self._get_entries,
             remote_backend.COMMIT_TRANSACTIONS: self._commit_transactions,
             remote_backend.SCAN_PAGE: self._scan_page,
+            remote_backend.SCAN_PARTITION: self._scan_partition,
             remote_backend.REPORT_ROLLBACK: self._report_rollback,
         }
 
@@ -199,6 +207,26 @@ class StoreService:
         access.check_prefix(caller.role, request.prefix)
         async with self._guard_read(caller):
             return await self._backend.scan_page(*request)
+
+    async def _scan_partition(self, caller: Identity, request: remote_backend.PartitionScanRequest) -> dict[str, Entry]:
+        access.check_prefix(caller.role, request.prefix)
+        async with self._guard_read(caller):
+            return await self._partition_batcher.submit_item(request)
+
+    async def _scan_partitions(self, requests: list[remote_backend.PartitionScanRequest]) -> list[dict[str, Entry]]:
+        results: dict[remote_backend.PartitionScanRequest, dict[str, Entry]] = {request: {} for request in requests}
+        for prefix in {request.prefix for request in requests}:
+            targets = collections.defaultdict[int, list[dict[str, Entry]]](list)  # by the hash of a device
+            for (own_prefix, partition), result in results.items():
+                for index in (
+                    range(partition.index, MAX_PARTITION_COUNT, partition.count) if own_prefix == prefix else ()
+                ):
+                    targets[index].append(result)
+            async for entries in StoreClient(self._backend, Role.OPERATOR).iterate_pages(prefix):
+                for key, entry in entries.items():
+                    for result in targets[hash_device(key.removeprefix(prefix)) % MAX_PARTITION_COUNT]:
+                        result[key] = entry
+        return [results[request] for request in requests]
 
     async def _report_rollback(self, caller: Identity, evidence: str) -> Empty:
         """The first evidence stays."""

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import math
 import re
 import secrets
 import socket
@@ -56,6 +57,8 @@ _MAX_KEEPALIVE_RESPONSE_BYTES = 2**16
 # The server keeps an idle connection this much longer than the client, which then sends no request on a closing one.
 _KEEPALIVE_MARGIN_S = 30
 _EXPIRY_LOG_INTERVAL_S = 3600
+# Every feed service polls every server each second, and a check calls the store. So they share one within this time.
+_SHARED_CHECK_LIFETIME_S = 0.9
 _PATH_PATTERN = re.compile(r"/v([0-9]{1,4})/(\w{1,64})")
 
 _logger = logging.getLogger(__name__)
@@ -116,6 +119,7 @@ class _Server:
         self._instance_id = secrets.token_hex(8)
         self._started_at_s = time.monotonic()
         self._limits = CallerLimits()
+        self._healthy_at_s = -math.inf  # the start of the latest check, if that has passed
         self._caller_certificates = CallerCertificates()
         handlers = {
             GET_HEALTH: self._get_health,
@@ -251,21 +255,26 @@ class _Server:
     async def _list_outdated_devices(self, caller: Identity, request: Empty) -> dict[str, int]:
         return self._outdated_devices
 
-    async def _find_problem(self) -> str | None:
+    async def _find_problem(self, *, max_age_s: float = 0.0) -> str | None:
         if problem := self._validity.find_problem():
             return problem
         if self._health.problems:
             return "; ".join(self._health.problems.values())[:MAX_ERROR_BYTES]
+        started_at_s = time.monotonic()
+        if self._check_health is None or started_at_s < self._healthy_at_s + max_age_s:
+            return None
+        self._healthy_at_s = -math.inf
         try:
-            if self._check_health and not await wait_with_timeout(self._check_health(), HEALTH_CHECK_TIMEOUT_S):
+            if not await wait_with_timeout(self._check_health(), HEALTH_CHECK_TIMEOUT_S):
                 return f"the health check did not end within {HEALTH_CHECK_TIMEOUT_S:g} s"
         except DpsplitError as error:
             return str(error)[:MAX_ERROR_BYTES]
+        self._healthy_at_s = started_at_s
         return None
 
     async def _get_health(self, caller: Identity, request: Empty) -> ServerHealth:
         return ServerHealth(
-            problem=await self._find_problem(),
+            problem=await self._find_problem(max_age_s=_SHARED_CHECK_LIFETIME_S if caller.role is Role.FEED else 0),
             instance_id=self._instance_id,
             uptime_s=time.monotonic() - self._started_at_s,
             software_version=get_software_version(),

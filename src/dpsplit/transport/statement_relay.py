@@ -49,6 +49,9 @@ _DEVICE_POLL_INTERVAL_S = 120.0
 _DEVICE_START_DELAY_S = 4.0
 _DEVICE_JITTER_S = 1.0
 _DEVICE_TIMEOUT_S = 3.0
+# Edges grow with the fleet. A device pauses for up to this long per edge before it calls a server other than its own
+# edge, so that an overloaded fleet does not add to its load.
+_DEVICE_PAUSE_S_PER_EDGE = 0.1
 
 _logger = logging.getLogger(__name__)
 
@@ -265,7 +268,8 @@ async def follow_statement_on_device(
             await asyncio.sleep(random.uniform(0, _DEVICE_JITTER_S))
             min_number, revoked_keys = fleet.reported_number or 0, fleet.revoked_credential_keys
             earlier_statement = fleet.statement
-            source = await _fetch_from_any_server(runtime, get_edge(), min_number, prefers_own_edge=is_outdated)
+            is_periodic = delay_s == _DEVICE_POLL_INTERVAL_S and not is_outdated
+            source = await _fetch_from_any_server(runtime, get_edge(), min_number, is_periodic=is_periodic)
             if fleet.revoked_credential_keys != revoked_keys:
                 on_revocation()
             is_report_due |= fleet.statement.is_stricter(earlier_statement)
@@ -284,14 +288,16 @@ async def follow_statement_on_device(
 
 
 async def _fetch_from_any_server(
-    runtime: Runtime, own_edge: Endpoint | None, min_number: int, *, prefers_own_edge: bool
+    runtime: Runtime, own_edge: Endpoint | None, min_number: int, *, is_periodic: bool
 ) -> Endpoint | None:
     """Return the server that ended the search. Edges precede accountants, because their number grows with the fleet."""
     fleet = runtime.fleet
     edges, accountants = (_shuffle_endpoints(fleet.get_endpoints(role)) for role in (Role.EDGE, Role.ACCOUNTANT))
     others, reply_count = [endpoint for endpoint in (*edges, *accountants) if endpoint != own_edge], 0
-    for endpoint in filter(None, [own_edge, *others] if prefers_own_edge else [*others, own_edge]):
+    for endpoint in filter(None, [*others, own_edge] if is_periodic else [own_edge, *others]):
         with contextlib.suppress(DpsplitError):
+            if endpoint != own_edge and not (is_periodic and endpoint == others[0]):
+                await asyncio.sleep(random.uniform(0, _DEVICE_PAUSE_S_PER_EDGE * len(edges)))
             await fetch_statement(runtime, endpoint, timeout_s=_DEVICE_TIMEOUT_S)
             reply_count += 1
             if fleet.statement.number >= min_number or reply_count > _POLLED_EDGE_COUNT:

@@ -16,6 +16,7 @@ from aetcd import rpc
 from dpsplit.common.errors import UnavailableError
 from dpsplit.store.access import PREFIX_END
 from dpsplit.store.backend import ENTRY_OVERHEAD_BYTES, NEW_SNAPSHOT, NO_SNAPSHOT, TARGET_BATCH_BYTES, Page
+from dpsplit.store.batching import Batcher
 from dpsplit.store.etcd.process import EtcdProcess
 from dpsplit.store.etcd.references import BLOB_KEY_PATTERN, get_value_size
 from dpsplit.store.interface import MODEL_BLOB_PREFIX, Entry, Transaction
@@ -43,6 +44,7 @@ class EtcdBackend:
         self._get_process = get_process
         self._durable_revision: tuple[EtcdProcess | None, int] = (None, 0)
         self._boundary_keys: list[bytes] = []
+        self._snapshot_batcher = Batcher(self._create_snapshots, max_running_count=2)
 
     async def get_entries(self, keys: list[str]) -> list[Entry | None]:
         process = self._get_process()
@@ -70,9 +72,7 @@ class EtcdBackend:
         """A snapshot is an etcd revision, so any member can continue the scan."""
         process = self._get_process()
         if snapshot_id in (NEW_SNAPSHOT, NO_SNAPSHOT):
-            header = (await read_through_log(process, [])).header
-            snapshot_id = header.revision
-            await self._make_durable(process, header, snapshot_id)
+            process, snapshot_id = await self._snapshot_batcher.submit_item(None)
         entries: dict[str, Entry] = {}
         start_key, end_key = max(prefix, after_key + "\0").encode(), (prefix + PREFIX_END).encode()
         size_bytes = range_index = 0
@@ -105,6 +105,13 @@ class EtcdBackend:
 
     async def check_health(self) -> None:
         await self.get_entries([])
+
+    async def _create_snapshots(self, items: list[None]) -> list[tuple[EtcdProcess, int]]:
+        """Scans that start together share one entry of the log. Return the process and its revision for each."""
+        process = self._get_process()
+        header = (await read_through_log(process, [])).header
+        await self._make_durable(process, header, header.revision)
+        return [(process, header.revision)] * len(items)
 
     async def _make_durable(self, process: EtcdProcess, header: Any, revision: int) -> None:
         """Return once two disks know that `revision`, which the response with `header` shows, is committed."""
