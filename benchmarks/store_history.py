@@ -1,10 +1,11 @@
-"""Years of versions in three etcd members: writing them as a restore does, reading them, and replacing a member.
+"""Years of versions in three etcd members: writing, reading, a new member, a restart, backups and a restore.
 
 Charges run during the reading and the replacement. Every value that is read is compared with what was written.
 """
 
 import argparse
 import asyncio
+import contextlib
 import json
 import random
 import shutil
@@ -12,7 +13,12 @@ import tempfile
 import time
 from pathlib import Path
 
+from dpsplit.administration.backup_file import write_backup
 from dpsplit.administration.fenced_writer import start_fenced_writer
+from dpsplit.administration.restore import restore_backup
+from dpsplit.administration.restore_plan import RestoreOptions, plan_restore
+from dpsplit.common.errors import UnavailableError
+from dpsplit.coordinator.registry import VERSION_PREFIX, VersionRecord
 from dpsplit.launcher.initialization import OPERATOR_NAME, initialize_deployment
 from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.launcher.processes import Launcher
@@ -41,7 +47,7 @@ CHARGES_PER_S = 170  # of 40,000 cameras
 
 
 def build_values(version, options):
-    """Return what the registry keeps of an expired version, but for its record."""
+    """Return the blobs that the registry keeps of an expired version."""
     generator = random.Random(version)
     sizes = {"": options.manifest_bytes, "deltas/": options.delta_bytes}
     values = {build_key(f"{MODEL_BLOB_PREFIX}index/", version): b""}
@@ -59,6 +65,9 @@ async def write_versions(store, options):
         values = {}
         for version in range(start, min(start + BATCH_VERSION_COUNT, options.version_count + 1)):
             values |= build_values(version, options)
+            statement = ModelVersion(version, bytes(32), version - 1, "round", version, bytes(32), 1500)
+            record = VersionRecord(Signed(encode_message(statement), bytes(64)), time.time(), 1, version, 0)
+            values[build_key(VERSION_PREFIX, version)] = encode_message(record)
         await writer.write_values(values)
     await writer.commit_last_write({COMPLETE_KEY: b""}, unique_key=COMPLETE_KEY)
 
@@ -97,12 +106,43 @@ async def replace_member(runtime, launcher, endpoint):
             return result | {"archive_copy_s": round(time.monotonic() - start_s, 1)}
 
 
-async def measure_members(directory, options):
+async def restart_members(runtime, launcher, store, *, is_reset=False):
+    """Kill all members, and return the seconds from their next start until the store answers."""
+    await asyncio.gather(*(process.kill() for process in launcher.processes.values()))
+    for member in runtime.configuration.store.members if is_reset else ():
+        await asyncio.to_thread(shutil.rmtree, await asyncio.to_thread(reset_store, runtime.configuration, member.name))
+    start_s = time.monotonic()
+    for member in runtime.configuration.store.members:
+        await launcher.start_process(Role.STORE, member.name)
+    while True:
+        with contextlib.suppress(UnavailableError):
+            await store.get_entry(COMPLETE_KEY)
+            break
+    duration_s = round(time.monotonic() - start_s, 1)
+    await asyncio.gather(*(process.wait_until_ready(600) for process in launcher.processes.values()))
+    return duration_s
+
+
+async def measure_backups(runtime, launcher, store, directory, options, result):
+    """The restore takes the backup that has a base."""
+    base_path = None
+    for name in "backup", "later_backup":
+        start_s = time.monotonic()
+        await write_backup(runtime, store, directory / name, includes_counts=False, base_path=base_path)
+        base_path = directory / name
+        result |= {f"{name}_s": round(time.monotonic() - start_s, 1), f"{name}_mb": base_path.stat().st_size // 10**6}
+    await restart_members(runtime, launcher, store, is_reset=True)
+    start_s = time.monotonic()
+    await restore_backup(runtime, plan_restore(runtime, base_path, RestoreOptions(is_change_log_lost=True)))
+    result["restore_s"] = round(time.monotonic() - start_s, 1)
+    await read_versions(store, options)
+
+
+async def measure_members(directory, options, result):
     configuration = initialize_deployment(directory, build_local_table(store_kind="etcd"))
     for member in configuration.store.members:
         reset_store(configuration, member.name)
     runtime = Runtime(configuration, Role.OPERATOR, OPERATOR_NAME)
-    result = {}
     async with (
         Launcher(ServerProgram, [str(directory)], directory / "logs") as launcher,
         connect_store(runtime) as store,
@@ -130,8 +170,9 @@ async def measure_members(directory, options):
         result["replacement_charge_delay_s"] = round(load.max_delay_s, 2)
         load.is_stopped = True
         await charge_task
+        result["restart_s"] = await restart_members(runtime, launcher, store)
+        await measure_backups(runtime, launcher, store, directory, options, result)
     await runtime.client.close()
-    return result
 
 
 def main():
@@ -140,7 +181,11 @@ def main():
     parser.add_argument("--manifest-bytes", type=int, default=72_000)
     parser.add_argument("--delta-bytes", type=int, default=42_000)
     with tempfile.TemporaryDirectory(prefix="dpsplit-") as directory:
-        print(json.dumps(uvloop.run(measure_members(Path(directory), parser.parse_args()))))
+        result = {}
+        try:
+            uvloop.run(measure_members(Path(directory), parser.parse_args(), result))
+        finally:
+            print(json.dumps(result))
 
 
 if __name__ == "__main__":

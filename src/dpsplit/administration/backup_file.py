@@ -1,6 +1,7 @@
 """A backup: a ZIP archive with pages of the store and of the counts, and a header with their SHA-256 digests.
 
-A backup with a base leaves out the hours of counts that are unchanged in earlier files of its directory.
+A backup with a base leaves out what earlier files of its directory hold: the unchanged hours of counts, and the
+weights and manifests of old versions.
 """
 
 import contextlib
@@ -29,6 +30,7 @@ from dpsplit.protocol.messages import ServingVersion
 from dpsplit.protocol.partitions import Partition
 from dpsplit.protocol.sum_messages import MAX_HOURLY_FILE_BYTES, HourlyContent
 from dpsplit.store.blobs import get_blob
+from dpsplit.store.etcd.references import BLOB_KEY_PATTERN
 from dpsplit.store.interface import (
     COMPLETE_KEY,
     LATEST_VERSION_KEY,
@@ -42,7 +44,9 @@ from dpsplit.store.records import (
     build_key,
     decode_record,
     iterate_current_pages,
+    read_latest_entry,
     read_record,
+    read_restore_marker,
     read_serving_entry,
     verify_checksum,
 )
@@ -56,6 +60,9 @@ _HOURLY_DIRECTORY = "hourly"
 _MAX_MEMBER_BYTES = 2**23
 _MAX_HEADER_BYTES = 2**27
 _OPEN_HOUR_COUNT = 2  # the last hours of a base can change while their coverage stays
+# A backup holds at least this many of the latest versions, most of whose whole files have then become deltas. An
+# earlier file is used only if it adds as many, so five years of default rounds need 64 files.
+FILE_VERSION_COUNT = 4096
 
 _logger = logging.getLogger(__name__)
 
@@ -67,6 +74,15 @@ class _Versioned(msgspec.Struct, frozen=True):
 class _SavedHour(msgspec.Struct, frozen=True, array_like=True):
     coverage_digest: str
     file_name: str  # of the backup that has its pages; "" for the header's own
+
+
+class VersionFile(msgspec.Struct, frozen=True):
+    """An earlier backup, which holds the blobs of the versions from `first_version` to before `end_version`."""
+
+    name: str
+    sha256: str
+    first_version: int
+    end_version: int
 
 
 class BackupHeader(_Versioned, frozen=True):
@@ -83,6 +99,9 @@ class BackupHeader(_Versioned, frozen=True):
     saved_hours: dict[str, dict[int, _SavedHour]] = {}  # by partition and hour
     earlier_files: dict[str, str] = {}  # the `counts_sha256` of each other file that this header names
     hourly_files: dict[str, str] = {}  # by file of hourly sums: the backup that has it; "" for the header's own
+    latest_version: int = 0  # committed before any page was read
+    restore_version: int = 0  # the store's `RestoreMarker.min_version`
+    version_files: list[VersionFile] = []  # in ascending order
 
     @property
     def has_counts(self) -> bool:
@@ -101,9 +120,14 @@ async def write_backup(
         raise ConflictError("the store is incomplete: complete its restore first")
     if not (await store.get_entry(LATEST_VERSION_KEY) or await store.get_entry(ROLLBACK_KEY)):
         raise ConflictError(f"the store has no key {LATEST_VERSION_KEY}: start a coordinator once")
+    latest_version, _ = await read_latest_entry(store)
+    restore_version = (await read_restore_marker(store)).min_version
+    version_files = []
+    if base and base_path and base.restore_version == restore_version:  # a restore can add old versions
+        version_files = _list_version_files(base_path, base)
     digest, key_count, page_count = hashlib.sha256(), 0, 0
     with open_file_atomically(path, is_exclusive=True) as file, zipfile.ZipFile(file, "w") as archive:
-        async for entries in _iterate_pages(store):
+        async for entries in _iterate_pages(store, version_files[-1].end_version if version_files else 0):
             page = encode_message(
                 {key: entry.value for key, entry in entries.items() if not key.startswith(TOKEN_PREFIX)}
             )
@@ -114,6 +138,9 @@ async def write_backup(
             raise ConflictError("the store was reset or reconciled during the backup; repeat the backup")
         deployment_id = runtime.credentials.trust.deployment_id
         header = BackupHeader(FORMAT_VERSION, started_at_s, deployment_id, key_count, page_count, digest.hexdigest())
+        header = msgspec.structs.replace(
+            header, latest_version=latest_version, restore_version=restore_version, version_files=version_files
+        )
         if includes_counts:
             setups, _ = await store.read_page(CAMERA_PREFIX, "")
             header = await _write_counts(runtime, archive, header, base, has_layouts=bool(setups))
@@ -150,6 +177,44 @@ def _read_base(runtime: Runtime, base_path: Path, path: Path) -> BackupHeader:
     hourly_files = {name: source or base_path.name for name, source in header.hourly_files.items()}
     hourly_files = {name: source for name, source in hourly_files.items() if source in files}
     return msgspec.structs.replace(header, saved_hours=saved_hours, earlier_files=files, hourly_files=hourly_files)
+
+
+def _list_version_files(base_path: Path, base: BackupHeader) -> list[VersionFile]:
+    """Return the base's files up to the first that is missing, and the base itself if it adds enough versions."""
+    files = []
+    try:
+        for file in base.version_files:
+            _read_version_file_header(base_path, file)
+            files.append(file)
+        first_version = files[-1].end_version if files else 0
+        end_version = base.latest_version - FILE_VERSION_COUNT
+        if end_version - first_version >= FILE_VERSION_COUNT:
+            _verify_pages(base_path, _STORE_DIRECTORY, base.page_count, base.sha256)
+            files.append(VersionFile(base_path.name, base.sha256, first_version, end_version))
+    except InvalidInputError as error:
+        _logger.warning("%s; its versions are read again", error)
+    return files
+
+
+def _read_version_file_header(path: Path, file: VersionFile) -> BackupHeader:
+    header = read_header(path.parent / file.name)
+    if header.sha256 != file.sha256:
+        raise InvalidInputError(f"{path.parent / file.name} is not the backup on which {path} is based")
+    return header
+
+
+def verify_version_file(path: Path, file: VersionFile) -> None:
+    """Raise InvalidInputError unless `file`, which the backup `path` names, is intact."""
+    page_count = _read_version_file_header(path, file).page_count
+    _verify_pages(path.parent / file.name, _STORE_DIRECTORY, page_count, file.sha256)
+
+
+def read_version_pages(path: Path, file: VersionFile) -> Iterator[dict[str, bytes]]:
+    """Yield the blobs for which the backup `path` names `file`."""
+    versions = range(file.first_version, file.end_version)
+    for page in read_pages(path.parent / file.name, range(_read_version_file_header(path, file).page_count)):
+        matches = filter(None, map(BLOB_KEY_PATTERN.match, page))
+        yield {match.string: page[match.string] for match in matches if int(match[2]) in versions}
 
 
 def _read_earlier_header(path: Path, name: str, counts_sha256: str) -> BackupHeader:
@@ -235,21 +300,37 @@ def _compute_coverage_digest(coverage: list[Coverage]) -> str:
     return hashlib.sha256(encode_message(items)).hexdigest()[:16]
 
 
-async def _iterate_pages(store: Store) -> AsyncIterator[dict[str, Entry]]:
+async def _iterate_pages(store: Store, first_version: int) -> AsyncIterator[dict[str, Entry]]:
     """Yield one snapshot of everything but the models' blobs and the accounts, which can outlast etcd's history.
 
     Each account therefore includes every change in the snapshot's log. Repeating a later change is harmless.
+    Of the blobs below `first_version`, only those of the serving version are read.
     """
     serving_version = 0
     async for entries in store.iterate_pages("", excluded_prefixes=(ACCOUNT_PREFIX, MODEL_BLOB_PREFIX)):
         if entry := entries.get(SERVING_VERSION_KEY):
             serving_version = decode_record(SERVING_VERSION_KEY, entry.value, ServingVersion).version
         yield _verify_records(entries)
-    async for entries in iterate_current_pages(store, MODEL_BLOB_PREFIX):
+    if serving_version < first_version:
+        async for entries in iterate_current_pages(store, build_key(MODEL_BLOB_PREFIX, serving_version)):
+            yield entries
+    async for entries in _iterate_blobs(store, first_version):
         yield entries
     await _check_serving_weights(store, serving_version)
     async for entries in iterate_current_pages(store, ACCOUNT_PREFIX):
         yield _verify_records(entries)
+
+
+async def _iterate_blobs(store: Store, first_version: int) -> AsyncIterator[dict[str, Entry]]:
+    after_key, is_last = "", False
+    while not is_last:
+        entries, is_last = await store.read_page(MODEL_BLOB_PREFIX, after_key)
+        after_key = next(reversed(entries), "")
+        for match in filter(None, map(BLOB_KEY_PATTERN.match, list(entries))):
+            if int(match[2]) < first_version:
+                del entries[match.string]
+                after_key = max(after_key, build_key(match[1], first_version).rstrip("/"))
+        yield entries
 
 
 def _verify_records(entries: dict[str, Entry]) -> dict[str, Entry]:

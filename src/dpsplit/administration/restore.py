@@ -17,7 +17,7 @@ from dpsplit.administration.account_restoration import (
     merge_changes,
     restore_accounts,
 )
-from dpsplit.administration.backup_file import read_pages, write_backup
+from dpsplit.administration.backup_file import read_pages, read_version_pages, write_backup
 from dpsplit.administration.change_log import append_change, append_chunks
 from dpsplit.administration.fenced_writer import SOURCE_PATH_KEY, start_fenced_writer
 from dpsplit.administration.forked_statements import sign_merged_statement
@@ -145,6 +145,9 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
     writer = await start_fenced_writer(store)
     for page in read_pages(plan.path, plan.copied_page_indexes):
         await writer.write_values({key: value for key, value in page.items() if is_copied_key(key)})
+    for file in plan.version_files:
+        for page in read_version_pages(plan.path, file):
+            await writer.write_values(page)
     await writer.write_values(await merge_model_changes(store, plan.changes))
     snapshots = decode_snapshots(plan.values)
     values = merge_changes({key: plan.values[key] for key in plan.values if not key.startswith("store/")}, plan.changes)

@@ -2,6 +2,7 @@
 
 import heapq
 import itertools
+import logging
 import math
 import time
 from collections.abc import Mapping, Sequence
@@ -11,7 +12,13 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from dpsplit.accountant import records
-from dpsplit.administration.backup_file import BackupHeader, read_header, read_verified_pages
+from dpsplit.administration.backup_file import (
+    BackupHeader,
+    VersionFile,
+    read_header,
+    read_verified_pages,
+    verify_version_file,
+)
 from dpsplit.administration.change_log import CHANGE_LOG_FILE_NAME, Change, list_change_logs, read_changes
 from dpsplit.administration.forked_statements import (
     LoggedStatement,
@@ -50,12 +57,15 @@ _OBSOLETE_PREFIX = "answers/"  # release 0.1 let the aggregation helper use the 
 
 Interval = tuple[float, float]
 
+_logger = logging.getLogger(__name__)
+
 
 @dataclass(frozen=True, kw_only=True)
 class RestoreOptions:
     max_fps: float = MAX_FPS
     stopped_at_s: float | None = None
     is_change_log_lost: bool = False
+    are_versions_lost: bool = False
     reason: str = ""
 
 
@@ -66,6 +76,7 @@ class RestorePlan:
     options: RestoreOptions
     values: dict[str, bytes]  # those that the restore rewrites
     copied_page_indexes: list[int]  # of the pages that hold other values, which can be too many for memory
+    version_files: list[VersionFile]  # the intact ones of the header's
     earlier_intervals: list[Interval]  # in which a rolled-back store may have lost writes, before its backup
     change_log_paths: list[Path]
     changes: list[Change]
@@ -157,6 +168,7 @@ def plan_restore(runtime: Runtime, path: Path, options: RestoreOptions) -> Resto
         options=options,
         values=values,
         copied_page_indexes=copied_page_indexes,
+        version_files=_select_version_files(path, header, options),
         earlier_intervals=earlier_intervals,
         change_log_paths=log_paths,
         changes=changes,
@@ -167,6 +179,21 @@ def plan_restore(runtime: Runtime, path: Path, options: RestoreOptions) -> Resto
             runtime, values, changes, logged_statements=logged_statements, committed_keys=committed_keys
         ),
     )
+
+
+def _select_version_files(path: Path, header: BackupHeader, options: RestoreOptions) -> list[VersionFile]:
+    files = []
+    for file in header.version_files:
+        try:
+            verify_version_file(path, file)
+            files.append(file)
+        except InvalidInputError as error:
+            versions = f"versions {file.first_version} to {file.end_version - 1}"
+            text = f"{error}. It holds the weights and manifests of {versions}"
+            if not options.are_versions_lost:
+                raise InvalidInputError(f"{text}; copy it there, or pass --versions-lost") from error
+            _logger.warning("%s, which are lost", text)
+    return files
 
 
 def _check_options(runtime: Runtime, path: Path, header: BackupHeader, options: RestoreOptions) -> None:

@@ -20,7 +20,7 @@ from dpsplit.cli.operator import (
     run_with_client,
 )
 from dpsplit.cli.output import JsonOption, Result, format_number, print_note
-from dpsplit.common.errors import DpsplitError, InvalidInputError
+from dpsplit.common.errors import DpsplitError
 
 if TYPE_CHECKING:
     from dpsplit.administration.restore import RestoreResult
@@ -36,7 +36,9 @@ def create_backup(
     base_path: Annotated[
         Path | None,
         typer.Option(
-            "--base", metavar="FILE", help="The last backup with counts. Its unchanged hours are left out, so keep it."
+            "--base",
+            metavar="FILE",
+            help="The last backup of the same kind. Its old versions and unchanged hours are left out, so keep it.",
         ),
     ] = None,
 ) -> Result:
@@ -44,23 +46,22 @@ def create_backup(
     from dpsplit.administration.backup_file import write_backup
     from dpsplit.transport.rpc_client import retry_unavailable
 
-    if base_path and omits_counts:
-        raise InvalidInputError("--base concerns only the counts, which --without-counts leaves out")
     write_file = functools.partial(
         write_backup, runtime, path=path, includes_counts=not omits_counts, base_path=base_path
     )
     header = run_with_client(runtime, lambda client: retry_unavailable(lambda: write_file(client.store)))
     size_bytes, problem = path.stat().st_size, header.counts_problem
+    earlier_names = list(dict.fromkeys([*header.earlier_files, *(file.name for file in header.version_files)]))
     return Result(
         {
             "path": str(path),
             "size_bytes": size_bytes,
             "key_count": header.key_count,
             "started_at_s": header.started_at_s,
-            "earlier_files": list(header.earlier_files),
+            "earlier_files": earlier_names,
         },
         f"{path}: {header.key_count:,} keys, {size_bytes:,} bytes"
-        + f"; its counts also need {', '.join(header.earlier_files)}" * bool(header.earlier_files),
+        + f"; a restore also needs {', '.join(earlier_names)}" * bool(earlier_names),
         note=problem and f"error: {path} holds the store, but its counts are incomplete: {problem}",
         has_failed=bool(problem),
     )
@@ -103,6 +104,9 @@ def restore_store(
             help="When the old store last served. Later time is not charged. [default: now]",
         ),
     ] = None,
+    are_versions_lost: Annotated[
+        bool, typer.Option("--versions-lost", help="Proceed although an earlier backup with old versions is missing.")
+    ] = False,
     configuration_path: ConfigurationOption = Path(),
     as_json: JsonOption = False,
 ) -> None:
@@ -111,7 +115,8 @@ def restore_store(
     from dpsplit.administration.restore import restore_backup
     from dpsplit.administration.restore_plan import plan_restore
 
-    options = dataclasses.replace(options, stopped_at_s=stopped_at.timestamp() if stopped_at else None)
+    stopped_at_s = stopped_at.timestamp() if stopped_at else None
+    options = dataclasses.replace(options, stopped_at_s=stopped_at_s, are_versions_lost=are_versions_lost)
     plan = plan_restore(runtime, path, options)
     for log_path in plan.change_log_paths:
         print_note(f"Repeating the operator's changes since the backup from {log_path}")
