@@ -63,7 +63,17 @@ def print_counts(
     ] = None,
     since: Annotated[str | None, typer.Option(help=f"{_TIME_HELP} By default, the start of the day.")] = None,
     until: Annotated[str | None, typer.Option(help="As --since. By default, now.")] = None,
-    interval: Annotated[str, typer.Option(help="The length of a row's interval, such as 1m, 1h or 1d.")] = "15m",
+    interval: Annotated[
+        str | None,
+        typer.Option(help="A row's interval, such as 1m, 1h or 1d. [default: 15m, and by cell the whole period]"),
+    ] = None,
+    cell_size_m: Annotated[
+        int | None,
+        typer.Option("--cell-size", metavar="METERS", help="Sum the vehicles' tracks, or a --line, by map cell."),
+    ] = None,
+    geojson_path: Annotated[
+        Path | None, typer.Option("--geojson", dir_okay=False, help="Write the map cells, by default of 500 m, here.")
+    ] = None,
     csv_path: Annotated[Path | None, typer.Option("--csv", dir_okay=False, help="Write the rows to this file.")] = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -77,8 +87,15 @@ def print_counts(
     from dpsplit.common.files import open_file_atomically
     from dpsplit.monitoring.count_reports import CountQuery, CountReport
     from dpsplit.monitoring.counts import build_boundaries
+    from dpsplit.monitoring.positions.cell_reports import DEFAULT_CELL_SIZE_M, CellReport
 
     now_s = runtime.get_wall_time_s()
+    if geojson_path and cell_size_m is None:
+        cell_size_m = DEFAULT_CELL_SIZE_M
+    if interval is None and cell_size_m is None:
+        interval = "15m"
+    if geojson_path and csv_path and geojson_path.resolve() == csv_path.resolve():
+        raise InvalidInputError(f"--csv and --geojson both name {csv_path}")
     query = CountQuery(
         boundaries=build_boundaries(since=since, until=until, interval=interval, now_s=now_s),
         device_ids=device_ids or [],
@@ -88,8 +105,11 @@ def print_counts(
         is_total=is_total,
         shape_name=shape_name,
         kind=kind,
+        cell_size_m=cell_size_m,
     )
-    report = CountReport(runtime, LabelReader(runtime), query, now_s)
+    report = (CountReport if cell_size_m is None else CellReport)(runtime, LabelReader(runtime), query, now_s)
+    paths = csv_path, geojson_path
+    geojson_rows: list[object] = []
 
     async def write_rows(csv_file: BinaryIO | None) -> int:
         """Write each page as it arrives, because a fleet's rows do not fit in memory."""
@@ -97,10 +117,12 @@ def print_counts(
         async for page in report.fetch_pages():
             if csv_file:
                 csv_file.write(await asyncio.to_thread(page.format_csv))
+            if geojson_path:
+                geojson_rows.extend(page.list_rows())
             if as_json:
                 content = msgspec.json.encode(page.list_rows())
                 typer.echo((b"," if row_count else b'{"rows":[') + content[1:-1], nl=False)
-            elif not csv_file:
+            elif not (csv_file or geojson_path):
                 rows = msgspec.to_builtins(page.list_rows())
                 print_table(
                     report.columns, ([None if value == "" else value for value in row.values()] for row in rows)
@@ -108,15 +130,22 @@ def print_counts(
             row_count += page.row_count
         return row_count
 
-    with open_file_atomically(csv_path) if csv_path else contextlib.nullcontext() as csv_file:
+    with contextlib.ExitStack() as stack:
+        csv_file, geojson_file = (stack.enter_context(open_file_atomically(path)) if path else None for path in paths)
         if csv_file:
             csv_file.write(report.format_csv_header())
         row_count = run_calls(runtime, write_rows(csv_file))
+        if geojson_file and isinstance(report, CellReport):
+            geojson_file.write(report.format_geojson(geojson_rows))
     if as_json:
         print("]}" if row_count else '{"rows":[]}')
-    elif csv_path:
-        print(f"wrote {row_count:,} rows to {csv_path}")
-    if not row_count and conditions:
+    elif any(paths):
+        print(f"wrote {row_count:,} rows to {' and '.join(str(path) for path in paths if path)}")
+    if isinstance(report, CellReport):
+        note = report.describe_unplaced_time() if row_count else "no camera has been counted in this time"
+        if note:
+            print_note(note)
+    elif not row_count and conditions:
         print_note("no camera with all of these labels has counted anything")
     elif not row_count and kind == "track":
         print_note("no camera has been counted in this time")

@@ -27,6 +27,7 @@ from dpsplit.cli import (
     labels,
     models,
     policy,
+    positions,
     privacy_report,
     rotate,
     serve,
@@ -72,6 +73,7 @@ app.command("counts")(control_room.print_counts)
 app.add_typer(control_room.lines_app, name="lines")
 app.add_typer(labels.app, name="labels")
 app.add_typer(groups.app, name="groups")
+app.add_typer(positions.app, name="positions")
 app.command("acknowledge")(control_room.acknowledge_alerts)
 app.command("sign-in")(control_room.create_sign_in_link)
 app.add_typer(api.tokens_app, name="tokens")

@@ -1,10 +1,38 @@
 """Text in CSV files that a spreadsheet opens, and may save again."""
 
+import csv
+import io
+import itertools
 import re
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
 
+_DELIMITERS = ",;\t|"
+_MAX_TITLE_ROW_COUNT = 20
 _FORMULA_PATTERN = re.compile(r"'*[=+\-@]")
 _NUMBER_PATTERN = re.compile(r"-[0-9]+(\.[0-9]+)?")
 _QUOTED_TEXT_PATTERN = re.compile(r'="([^"]*)"')
+
+
+class Header(NamedTuple):
+    cells: list[str]
+    row_number: int  # from 1
+    delimiter: str
+
+
+def find_header(text: str, is_header: Callable[[int, list[str]], bool]) -> Header | None:
+    """Return the first row for which `is_header(row_number, cells)` holds with a usual delimiter."""
+    for delimiter in _DELIMITERS:
+        for row_number, row in itertools.islice(read_rows(text, delimiter, is_strict=False), _MAX_TITLE_ROW_COUNT):
+            if is_header(row_number, row):
+                return Header(row, row_number, delimiter)
+    return None
+
+
+def read_rows(text: str, delimiter: str, *, is_strict: bool) -> Iterator[tuple[int, list[str]]]:
+    """Yield each row after its number."""
+    file = io.StringIO(text, newline="")
+    return enumerate(csv.reader(file, delimiter=delimiter, skipinitialspace=True, strict=is_strict), 1)
 
 
 def escape_cell(text: str) -> str:

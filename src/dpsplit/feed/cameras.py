@@ -23,6 +23,7 @@ from dpsplit.protocol.control_room_messages import (
 )
 from dpsplit.protocol.count_messages import FLAGS
 from dpsplit.protocol.feed_messages import FLAG_HOLD_S, LIVENESS_INTERVAL_S, NetworkName, StreamLiveness
+from dpsplit.protocol.parking import ParkingSchedule
 from dpsplit.protocol.timeliness import LocalReason, Timeliness
 from dpsplit.transport.credentials import EXPIRY_WARNING_DAYS
 
@@ -99,6 +100,7 @@ class Camera:
     is_outdated: bool = False  # a server has refused its protocol version, and no edge has reported it since
     flag_times_s: dict[AlertKind, float] = field(default_factory=dict)  # when each was last reported
     acknowledged_at_s: Mapping[AlertKind, float] = field(default_factory=dict)
+    schedule: ParkingSchedule | None = None
 
 
 class CameraTable:
@@ -123,6 +125,7 @@ class CameraTable:
         self.move_intervals: dict[str, tuple[float, float]] = {}  # from each camera's move to its acknowledgement
         for device_id in self.new_move_ids:
             self._update_move_interval(device_id)
+        self._schedules: Mapping[str, ParkingSchedule] = {}
         self.unreachable_edges: set[str] = set()
         self.accounts_problem: str | None = "The accounts have not been read yet."
         self.resumed_at_s = self._updated_at_s = self._started_at_s = now_s
@@ -188,6 +191,12 @@ class CameraTable:
             if acknowledged_at_s or device_id in self.cameras:
                 self._get_camera(device_id).acknowledged_at_s = acknowledged_at_s
                 self._update_move_interval(device_id)
+
+    def set_schedules(self, schedules: Mapping[str, ParkingSchedule]) -> None:
+        """Replace all cameras' schedules."""
+        self._schedules = schedules
+        for device_id, camera in self.cameras.items():
+            camera.schedule = schedules.get(device_id)
 
     def record_move(self, device_id: str, moved_at_s: float, now_s: float) -> None:
         """Take a start of the state `moved` from a report or from the store. Order and repetition have no effect."""
@@ -419,7 +428,7 @@ class CameraTable:
 
     def _get_camera(self, device_id: str) -> Camera:
         if device_id not in self.cameras:
-            self.cameras[device_id] = Camera(CameraRecord())
+            self.cameras[device_id] = Camera(CameraRecord(), schedule=self._schedules.get(device_id))
             self._state_counts["never_seen"] += 1
         return self.cameras[device_id]
 
@@ -525,12 +534,20 @@ def _find_state(camera: Camera, now_s: float) -> CameraState:
         return "exhausted"
     if is_connected:
         return "idle"
-    return "silent" if record.summary_time_s or (camera.account and camera.account.feature_spend) else "never_seen"
+    if not (record.summary_time_s or (camera.account and camera.account.feature_spend)):
+        return "never_seen"
+    return "parked" if _is_parked(camera, now_s) else "silent"
+
+
+def _is_parked(camera: Camera, now_s: float) -> bool:
+    return camera.schedule is not None and camera.schedule.is_parked(now_s)
 
 
 def _is_silent(camera: Camera, now_s: float) -> bool:
     if camera.state != "idle":
         return camera.state == "silent"
+    if _is_parked(camera, now_s):  # a board can outlast its camera's power
+        return False
     silence_s = now_s - (camera.record.last_release_time_s or camera.first_summary_time_s)
     return silence_s > SILENCE_TIMEOUT_S and camera.record.idle_reason != "offloading_stopped"
 

@@ -5,24 +5,27 @@ DuckDB's threads sum the files. Meanwhile child processes sum the minutes, unles
 
 import asyncio
 import os
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from dpsplit.common.child_process import compute_in_child
 from dpsplit.common.errors import DpsplitError, InvalidInputError, UnavailableError
 from dpsplit.common.tasks import run_concurrently
-from dpsplit.feed import database, group_queries
+from dpsplit.feed import database, group_queries, minute_queries
 from dpsplit.feed.group_queries import GroupPage
 from dpsplit.feed.hourly import engine
 from dpsplit.feed.hourly.files import HourlyDirectory
-from dpsplit.feed.hourly.plans import QueryPlan
 from dpsplit.feed.hourly.scans import PartialSums
-from dpsplit.protocol.sum_messages import SumsRequest, SumsResponse, encode_sums
+from dpsplit.protocol.sum_messages import MinutesRequest, MinutesResponse, SumsRequest, SumsResponse, encode_sums
 
 _MAX_WORKER_COUNT = 16
 _WORKER_TIMEOUT_S = 300
 _MAX_SCAN_COUNT = 2
+_MAX_MINUTE_READER_COUNT = 4
+_MAX_THREAD_CAMERA_MINUTE_COUNT = 200_000  # which take less time than a process's start
+
+ResultT = TypeVar("ResultT")
 
 
 class GroupAggregator:
@@ -32,6 +35,23 @@ class GroupAggregator:
         self._read_database = read_database
         self._worker_lock = asyncio.Lock()
         self._scan_slots = asyncio.Semaphore(_MAX_SCAN_COUNT)
+        self._minute_slots = asyncio.Semaphore(_MAX_MINUTE_READER_COUNT)
+
+    async def read_minutes(self, request: MinutesRequest) -> MinutesResponse:
+        async with self._minute_slots:
+            if len(request.device_ids) * request.minute_count <= _MAX_THREAD_CAMERA_MINUTE_COUNT:
+                return await self._read_database(minute_queries.read_minutes, request)
+            return await self._read_in_child(minute_queries.read_minutes, request)
+
+    async def _read_in_child(self, query: Callable[..., ResultT], *arguments: object) -> ResultT:
+        try:
+            return await compute_in_child(
+                _run_query, self._database_path, query, *arguments, timeout_s=_WORKER_TIMEOUT_S
+            )
+        except InvalidInputError:
+            raise
+        except (DpsplitError, OSError) as error:  # another replica may succeed
+            raise UnavailableError(f"a process that sums counts has failed: {error!r}") from None
 
     async def sum_page(
         self, request: SumsRequest, directory: HourlyDirectory, local_partition_count: int
@@ -58,13 +78,7 @@ class GroupAggregator:
                 parts.extend(await asyncio.to_thread(group_queries.sum_files, request, page.plans, page.subjects))
 
         async def add_part(subjects: dict[str, str]) -> None:
-            arguments = self._database_path, request, page.plans, subjects
-            try:
-                parts.append(await compute_in_child(_sum_minutes, *arguments, timeout_s=_WORKER_TIMEOUT_S))
-            except InvalidInputError:
-                raise
-            except (DpsplitError, OSError) as error:  # another replica may succeed
-                raise UnavailableError(f"a process that sums counts has failed: {error!r}") from None
+            parts.append(await self._read_in_child(group_queries.sum_minutes, request, page.plans, subjects))
 
         async def add_minutes() -> None:
             if not page.worker_parts:
@@ -78,10 +92,10 @@ class GroupAggregator:
         return encode_sums(sums, page.next_device_id)
 
 
-def _sum_minutes(path: Path, request: SumsRequest, plans: list[QueryPlan], subjects: Mapping[str, str]) -> PartialSums:
+def _run_query(path: Path, query: Callable[..., ResultT], *arguments: object) -> ResultT:
     try:
         with database.open_reader(path) as connection:
-            return group_queries.sum_minutes(connection, request, plans, subjects, is_only_thread=True)
+            return query(connection, *arguments, is_only_thread=True)
     except InvalidInputError as error:
         if error.__cause__:  # a decoder has failed, so the request is valid
             raise UnavailableError(f"the feed's database is damaged: {error.__cause__}") from None

@@ -2,14 +2,17 @@
 
 import asyncio
 import contextlib
+import itertools
+import zlib
+from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import NoReturn
 
 from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.common.files import write_file_atomically
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.protocol.identity import Identity
-from dpsplit.protocol.labels import LabelSnapshot
+from dpsplit.protocol.labels import PARKED_KEY, LabelSnapshot, decompress_labels
+from dpsplit.protocol.parking import ParkingSchedule, parse_schedule
 from dpsplit.store.interface import Store
 from dpsplit.store.label_records import EMPTY_SNAPSHOT, read_label_snapshot
 from dpsplit.store.records import decode_record, encode_record
@@ -28,11 +31,22 @@ class LabelCopy:
         with contextlib.suppress(OSError, DpsplitError):  # the store replaces a missing or damaged file
             self._snapshot = decode_record(_FILE_NAME, self._path.read_bytes(), LabelSnapshot)
 
-    async def run_forever(self) -> NoReturn:
-        while True:
+    async def run_forever(self, set_schedules: Callable[[dict[str, ParkingSchedule]], Awaitable[None]]) -> None:
+        """`set_schedules` gets every camera's label `parked`: from the saved copy, and then after each change."""
+        applied_snapshot = None
+        schedules: dict[bytes, dict[str, ParkingSchedule]] = {}  # by the content of a bucket
+
+        def read_schedules(contents: list[bytes]) -> dict[bytes, dict[str, ParkingSchedule]]:
+            return {item: schedules[item] if item in schedules else _read_schedules(item) for item in contents}
+
+        for interval_s in itertools.chain([0], itertools.repeat(_POLL_INTERVAL_S)):
+            if self._snapshot and self._snapshot is not applied_snapshot:
+                applied_snapshot = self._snapshot
+                schedules = await asyncio.to_thread(read_schedules, applied_snapshot.contents or [])
+                await set_schedules({name: item for part in schedules.values() for name, item in part.items()})
+            await asyncio.sleep(interval_s)
             with contextlib.suppress(DpsplitError):
                 await self._update_snapshot()
-            await asyncio.sleep(_POLL_INTERVAL_S)
 
     async def read_labels(self, caller: Identity, known_version: bytes) -> LabelSnapshot:
         """Return the store's current labels or, if it does not answer, the last that it returned."""
@@ -49,3 +63,14 @@ class LabelCopy:
                 self._snapshot = snapshot
                 with contextlib.suppress(OSError):  # the database's writes report a full disk
                     await asyncio.to_thread(write_file_atomically, self._path, encode_record(snapshot))
+
+
+def _read_schedules(content: bytes) -> dict[str, ParkingSchedule]:
+    """A camera whose schedule cannot be read here, as in a time zone that this host lacks, keeps its alerts."""
+    schedules = {}
+    with contextlib.suppress(DpsplitError, zlib.error):
+        for device_id, labels in decompress_labels(content).items():
+            with contextlib.suppress(DpsplitError):
+                if PARKED_KEY in labels:
+                    schedules[device_id] = parse_schedule(labels[PARKED_KEY])
+    return schedules

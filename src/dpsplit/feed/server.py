@@ -70,7 +70,7 @@ from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.labels import READ_LABELS
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.partitions import Partition
-from dpsplit.protocol.sum_messages import SumsRequest, SumsResponse
+from dpsplit.protocol.sum_messages import MinutesRequest, MinutesResponse, SumsRequest, SumsResponse
 from dpsplit.store.client import connect_store
 from dpsplit.store.interface import Store
 from dpsplit.transport.rpc_server import Handlers, serve_methods
@@ -166,6 +166,7 @@ class _FeedService:
             count_messages.MERGE_HOUR: self._merge_hour,
             messages.QUERY_COUNTS: self._query_counts,
             sum_messages.SUM_COUNTS: self._sum_counts,
+            sum_messages.READ_MINUTES: self._read_minutes,
             sum_messages.LIST_HOURLY_FILES: self._hourly.list_files,
             sum_messages.READ_HOURLY_FILE: self._hourly.read_file,
             sum_messages.MERGE_HOURLY_FILE: self._hourly.merge_file,
@@ -191,7 +192,9 @@ class _FeedService:
                 self._catch_up.recover_grants(),
                 self._follow_accounts(),
                 self._setups.run_forever(),
-                self._labels.run_forever(),
+                self._labels.run_forever(
+                    lambda items: self._thread.run_function(lambda: self._table.set_schedules(items))
+                ),
                 self._hourly.run_forever(),
                 self._camera_copies.run_forever(),
                 self._watch_servers(),
@@ -372,6 +375,14 @@ class _FeedService:
         partition_count = len(local_partitions | {self._state.partition})
         response = await self._aggregator.sum_page(request, self._hourly.directory, partition_count)
         response.may_be_outdated = may_be_outdated or self._hourly.may_lack_hours(request.boundaries[0])
+        return response
+
+    async def _read_minutes(self, caller: Identity, request: MinutesRequest) -> MinutesResponse:
+        await self._require_devices(request.device_ids)
+        end_minute = request.first_minute + request.minute_count
+        may_be_outdated = await self._catch_up.wait_for_counts(request.first_minute, end_minute)
+        response = await self._aggregator.read_minutes(request)
+        response.may_be_outdated = may_be_outdated
         return response
 
     async def _wait_for_counts(self, boundaries: list[int], *, is_immediate: bool) -> bool:

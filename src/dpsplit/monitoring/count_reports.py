@@ -53,6 +53,7 @@ class CountQuery(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     is_total: bool = False
     shape_name: str | None = None
     kind: EventKind | None = None  # None selects lines and zones
+    cell_size_m: int | None = None  # selects a CellReport
 
 
 class RowPage(NamedTuple):
@@ -100,7 +101,18 @@ class CountReport:
         return "\ufeff".encode() + format_csv([self.columns])
 
     async def build_document(self, *, is_csv: bool) -> bytes:
-        """Return all rows as CSV or as a JSON array, or raise InvalidInputError as soon as they exceed a limit."""
+        """Return all rows as CSV or as a JSON array."""
+        pages = await self.fetch_document_pages()
+
+        def format_pages() -> bytes:
+            if is_csv:
+                return b"".join([format_csv([self.columns]), *(page.format_csv() for page in pages)])
+            return b"[" + b",".join(msgspec.json.encode(page.list_rows())[1:-1] for page in pages) + b"]"
+
+        return await asyncio.to_thread(format_pages)
+
+    async def fetch_document_pages(self) -> list[RowPage]:
+        """Raise InvalidInputError as soon as the rows exceed a limit."""
         self._max_minute_camera_hour_count = MAX_MINUTE_CAMERA_HOUR_COUNT
         pages = []
         row_count = 0
@@ -113,13 +125,7 @@ class CountReport:
                         f"the result has over {MAX_REPORT_ROW_COUNT:,} rows; select fewer cameras, sum them, or choose "
                         "a longer interval. `dpsplit counts --csv FILE` has no limit"
                     )
-
-        def format_pages() -> bytes:
-            if is_csv:
-                return b"".join([format_csv([self.columns]), *(page.format_csv() for page in pages)])
-            return b"[" + b",".join(msgspec.json.encode(page.list_rows())[1:-1] for page in pages) + b"]"
-
-        return await asyncio.to_thread(format_pages)
+        return pages
 
     async def fetch_pages(self) -> AsyncGenerator[RowPage, None]:
         """Yield pages that each have a row."""

@@ -9,6 +9,7 @@ import io
 import itertools
 import math
 import re
+import zoneinfo
 from collections.abc import AsyncIterator, Iterator, Sequence
 
 from msgspec import Struct, structs
@@ -28,6 +29,7 @@ from dpsplit.protocol.control_room_messages import (
 from dpsplit.transport.runtime import Runtime
 
 _DAY_MINUTES = 1440
+_MAX_MINUTE = 2**31 - 1
 _UNIT_MINUTES = {"m": 1, "min": 1, "h": 60, "d": 1440, "w": 10_080}
 _LOST_PLUS_PATTERN = re.compile(r"(T[0-9:.]+) ([0-9]{2}:[0-9]{2})$")  # a URL's unescaped + arrives as a space
 _FORMULA_PREFIXES = ("=", "+", "-", "@")
@@ -75,13 +77,14 @@ CSV_HEADER = f"{','.join(CountRow.__struct_fields__)}\r\n".encode("utf-8-sig")
 
 
 def build_boundaries(
-    *, since: str | None, until: str | None, interval: str, now_s: float, time_zone: TimeZone = None
+    *, since: str | None, until: str | None, interval: str | None, now_s: float, time_zone: TimeZone = None
 ) -> list[int]:
     """Return the intervals' boundaries in minutes since the Unix epoch. Days start at local midnight.
 
-    If `since` is an age of more than one interval, the first interval starts at a round local time.
+    If `since` is an age of more than one interval, the first interval starts at a round local time. Without an
+    `interval`, there is only one.
     """
-    interval_minutes = _parse_duration(interval)
+    interval_minutes = _MAX_MINUTE if interval is None else _parse_duration(interval)
     if not interval_minutes:
         raise InvalidInputError(
             f"interval must be whole minutes, hours or days, such as 15m, 1h or 1d, got {interval!r}"
@@ -99,6 +102,8 @@ def build_boundaries(
         start = _find_interval_start(start, interval_minutes, time_zone)
     if not 0 <= start < end:
         raise InvalidInputError(f"since = {since!r} must be before until = {until or 'now'!r}")
+    if interval is None:
+        return [start, end]
     if (interval_count := math.ceil((end - start) / interval_minutes)) >= MAX_INTERVAL_COUNT - 1:
         raise InvalidInputError(
             f"interval = {interval!r} gives {interval_count:,} intervals; the limit is {MAX_INTERVAL_COUNT - 2:,}"
@@ -170,11 +175,18 @@ def _parse_time(name: str, text: str, next_minute: int, time_zone: TimeZone) -> 
             minute = time.replace(tzinfo=time.tzinfo or time_zone).timestamp() / 60
     except (ValueError, OverflowError):
         minute = -1
-    if not 0 < minute < 2**31 - 1:
+    if not 0 < minute < _MAX_MINUTE:
         raise InvalidInputError(
             f"{name} must be a time after 1970, such as 2027-01-31T08:00, or an age such as 2h, got {text!r}"
         )
     return minute
+
+
+def parse_time_zone(name: str) -> zoneinfo.ZoneInfo:
+    try:
+        return zoneinfo.ZoneInfo("UTC" if name.lower() == "utc" else name)
+    except (zoneinfo.ZoneInfoNotFoundError, ValueError, OSError):
+        raise InvalidInputError(f"time_zone must be an IANA name such as Europe/Berlin, got {name[:80]!r}") from None
 
 
 def list_utc_offsets(boundaries: Sequence[int], time_zone: TimeZone) -> tuple[int, ...]:

@@ -9,6 +9,7 @@ from msgspec import Struct, structs
 from dpsplit.clients.label_client import LabelReader, LabelTable
 from dpsplit.monitoring.cameras import fetch_cameras
 from dpsplit.monitoring.count_reports import CountQuery, CountReport
+from dpsplit.monitoring.positions.cell_reports import CellReport
 from dpsplit.protocol.control_room_messages import CamerasRequest
 from dpsplit.protocol.labels import COORDINATE_LIMITS, Labels
 from dpsplit.protocol.messages import Name
@@ -75,6 +76,13 @@ class Overview:
         offsets_minutes = tuple(request.utc_offsets_minutes)
         report = CountReport(self._runtime, self._label_reader, query, self._runtime.get_wall_time_s(), offsets_minutes)
         return await report.build_document(is_csv=request.is_csv)
+
+    async def fetch_cells(self, request: TotalsRequest) -> bytes:
+        offsets_minutes = tuple(request.utc_offsets_minutes)
+        now_s = self._runtime.get_wall_time_s()
+        return await CellReport(
+            self._runtime, self._label_reader, request.query, now_s, offsets_minutes
+        ).build_geojson()
 
     async def fetch_positions(self) -> Positions:
         table = await self._label_reader.fetch_table()

@@ -118,6 +118,7 @@ class _Page:
         self._local_calls: dict[str, tuple[type, Callable[[Any], Awaitable[object]]]] = {
             "/api/list_labels": (LabelsRequest, overview.fetch_labels),
             "/api/query_totals": (TotalsRequest, overview.fetch_totals),
+            "/api/query_cells": (TotalsRequest, overview.fetch_cells),
             "/api/list_positions": (Empty, lambda _: overview.fetch_positions()),
         }
         self._poller = StatusPoller(runtime)

@@ -15,7 +15,7 @@ from typing import NamedTuple, TypeVar
 from dpsplit.accountant.budget_options import FEATURE_RHO_MESSAGE, BudgetOptions, parse_budget_options
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import read_bounded_file
-from dpsplit.common.spreadsheets import escape_cell, unescape_cell
+from dpsplit.common.spreadsheets import escape_cell, find_header, read_rows, unescape_cell
 from dpsplit.pki.enrollment import check_name
 from dpsplit.protocol import labels
 from dpsplit.protocol.labels import DEVICE_KEY, Labels
@@ -30,8 +30,6 @@ _SYNONYM_PREFIXES = {
     "fps": ("framerate", "framess", "framespers"),
     "hours_per_day": ("hday", "hrday", "hourday", "hoursday", "hrs"),
 }
-_DELIMITERS = ",;\t|"
-_MAX_TITLE_ROW_COUNT = 20
 # The labels of a spreadsheet's summary rows, and of a repeated header.
 _NON_DEVICE_PATTERN = re.compile(
     r"(grand|sub)?[ _-]?(totals?|sum)|average|avg|mean|median|count|(zwischen|gesamt)?summe|gesamt(ergebnis)?"
@@ -163,21 +161,21 @@ def _parse_rows(
 
 
 def _find_header(text: str) -> _Table:
-    for delimiter in _DELIMITERS:
-        for row_count, row in itertools.islice(_read_rows(text, delimiter, is_strict=False), _MAX_TITLE_ROW_COUNT):
-            if len(row) > MAX_LINE_LENGTH:  # quoted line breaks let a row span lines
-                raise InvalidInputError(f"row {row_count} has {len(row)} values")
-            header = [labels.normalize_key(unescape_cell(cell)) for cell in row]
-            if DEVICE_KEY in header:
-                # In a lenient pass, an unclosed quote would join the following rows into one cell.
-                rows = itertools.islice(_read_rows(text, delimiter, is_strict=True), row_count, None)
-                return _Table(header, rows, delimiter)
-    raise InvalidInputError(f"no header row has a {DEVICE_KEY} column; the file must be CSV in UTF-8")
+    def is_header(row_number: int, cells: list[str]) -> bool:
+        if len(cells) > MAX_LINE_LENGTH:  # quoted line breaks let a row span lines
+            raise InvalidInputError(f"row {row_number} has {len(cells)} values")
+        return DEVICE_KEY in _normalize_header(cells)
+
+    header = find_header(text, is_header)
+    if header is None:
+        raise InvalidInputError(f"no header row has a {DEVICE_KEY} column; the file must be CSV in UTF-8")
+    # In a lenient pass, an unclosed quote would join the following rows into one cell.
+    rows = itertools.islice(read_rows(text, header.delimiter, is_strict=True), header.row_number, None)
+    return _Table(_normalize_header(header.cells), rows, header.delimiter)
 
 
-def _read_rows(text: str, delimiter: str, *, is_strict: bool) -> Iterator[tuple[int, list[str]]]:
-    file = io.StringIO(text, newline="")
-    return enumerate(csv.reader(file, delimiter=delimiter, skipinitialspace=True, strict=is_strict), 1)
+def _normalize_header(cells: list[str]) -> list[str]:
+    return [labels.normalize_key(unescape_cell(cell)) for cell in cells]
 
 
 def _check_budget_columns(header: list[str]) -> None:

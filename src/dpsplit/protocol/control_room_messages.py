@@ -19,7 +19,9 @@ API_TOKEN_START = "dpsplit_"  # by which a scanner for secrets can find one
 _MAX_REQUEST_BYTES = 2**21
 _MAX_RESPONSE_BYTES = 128 * 2**20
 
-CameraState = Literal["offloading", "idle", "silent", "exhausted", "closed", "revoked", "outdated", "never_seen"]
+CameraState = Literal[
+    "offloading", "idle", "silent", "parked", "exhausted", "closed", "revoked", "outdated", "never_seen"
+]
 AlertKind = Literal[
     "covered",
     "moved",

@@ -14,7 +14,7 @@ from dpsplit.protocol.count_messages import FLAGS
 # Occupancy is summed in these steps. Multiples of a power of two add exactly, so no sum depends on its order.
 OBJECT_TICKS_PER_S = 1024
 MERGED_NAME = "*"  # of a total over all lines or zones
-_FLAG_TEXTS = np.array(
+FLAG_TEXTS = np.array(
     [" ".join(flag for index, flag in enumerate(FLAGS) if bits >> index & 1) for bits in range(1 << len(FLAGS))], object
 )
 
@@ -154,7 +154,7 @@ def build_series(sums: SeriesSums) -> Iterator[CountSeries]:
     zones = zip(_list_values(means, sampled_s > 0), _list_values(measures.peak[~is_count], sampled_s > 0), strict=True)
     observed_lists = measures.observed_s.tolist()
     flag_lists = {
-        row: (measures.flagged_s[row].tolist(), _FLAG_TEXTS[measures.flag_bits[row]].tolist())
+        row: (measures.flagged_s[row].tolist(), FLAG_TEXTS[measures.flag_bits[row]].tolist())
         for row in np.flatnonzero(measures.flag_bits.any(1)).tolist()
     }
     for row, (subject, key) in enumerate(zip(sums.subjects, sums.keys, strict=True)):

@@ -16,12 +16,15 @@ from dpsplit.common.names import normalize_name
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.method import Method
+from dpsplit.protocol.parking import parse_schedule
 
 BUCKET_COUNT = 1024
 MAX_LABEL_COUNT = 64  # per camera
 MAX_KEY_LENGTH = 64
 MAX_VALUE_LENGTH = 256
 DEVICE_KEY = "device_id"
+VEHICLE_KEY = "vehicle"
+PARKED_KEY = "parked"
 # The largest absolute value of each coordinate, in degrees.
 COORDINATE_LIMITS = {"latitude": 90, "longitude": 180}
 
@@ -92,6 +95,8 @@ def normalize_value(key: str, text: str) -> str:
     _check_characters(key, value)
     if len(value) > MAX_VALUE_LENGTH:
         raise InvalidInputError(f"{key} has {len(value):,} characters; the limit is {MAX_VALUE_LENGTH}")
+    if value and key == PARKED_KEY:
+        parse_schedule(value)
     return value
 
 

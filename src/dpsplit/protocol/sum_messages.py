@@ -1,9 +1,10 @@
 """Requests for sums over groups of cameras, and for the files of hourly sums."""
 
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal, NamedTuple
 
 import numpy as np
 from msgspec import Meta, Struct
+from numpy.typing import NDArray
 
 from dpsplit.protocol.control_room_messages import DEFAULT_SERIES_KINDS, MAX_INTERVAL_COUNT, SeriesKind
 from dpsplit.protocol.count_sums import GroupSums, Measures, SeriesKey, SeriesSums, get_measure_dtype
@@ -14,6 +15,9 @@ from dpsplit.protocol.method import Method
 from dpsplit.protocol.partitions import Partition
 
 MAX_SUM_VALUE_COUNT = 2_000_000  # rows times intervals, in one response
+MAX_MINUTE_COUNT = 1440  # of a MinutesRequest
+# The measures of a MinutesResponse.
+MINUTE_DTYPES = {"total": "<i4", "observed_s": "u1", "flagged_s": "u1", "flag_bits": "<u2"}
 MAX_HOURLY_FILE_BYTES = 2**29
 _READER_ROLES = [Role.OPERATOR, Role.MONITOR]
 
@@ -59,6 +63,41 @@ def decode_sums(response: SumsResponse, interval_count: int) -> GroupSums:
     return GroupSums(sums, np.array(response.camera_counts, np.int64), np.array(response.series_counts, np.int64))
 
 
+class MinutesRequest(Struct, frozen=True):
+    device_ids: Annotated[list[Name], Meta(max_length=10_000)]
+    first_minute: Annotated[int, Meta(ge=0, lt=2**31 - MAX_MINUTE_COUNT)]
+    minute_count: Annotated[int, Meta(ge=1, le=MAX_MINUTE_COUNT)]
+    shape_name: str | None
+    kind: Literal["track", "line"]
+
+
+class MinutesResponse(Struct):
+    device_ids: list[str]  # by row
+    keys: list[SeriesKey]
+    measures: list[bytes]  # the arrays of MINUTE_DTYPES
+    camera_count: Count  # of the request's first cameras, which this page covers
+    may_be_outdated: bool = False
+
+
+class CameraMinutes(NamedTuple):
+    """The arrays are those of `Measures`, by row and minute."""
+
+    device_ids: list[str]
+    keys: list[SeriesKey]
+    total: NDArray[np.integer]
+    observed_s: NDArray[np.integer]
+    flagged_s: NDArray[np.integer]
+    flag_bits: NDArray[np.integer]
+
+
+def decode_minutes(response: MinutesResponse, minute_count: int) -> CameraMinutes:
+    arrays = [
+        np.frombuffer(content, dtype).reshape(len(response.keys), minute_count)
+        for dtype, content in zip(MINUTE_DTYPES.values(), response.measures, strict=True)
+    ]
+    return CameraMinutes(response.device_ids, response.keys, *arrays)
+
+
 class HourlyListing(Struct, array_like=True, gc=False):
     """One file of hourly sums, with the number of reports that each of its hours includes."""
 
@@ -73,6 +112,7 @@ class HourlyContent(Struct):
 
 
 SUM_COUNTS = Method("sum_counts", SumsRequest, SumsResponse, _READER_ROLES, 2**27, 2**28)
+READ_MINUTES = Method("read_minutes", MinutesRequest, MinutesResponse, _READER_ROLES, 2**20, 2**28)
 LIST_HOURLY_FILES = Method(
     "list_hourly_files", Empty, list[HourlyListing], [*_READER_ROLES, Role.FEED], max_response_bytes=2**26
 )

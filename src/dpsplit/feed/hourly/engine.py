@@ -19,19 +19,22 @@ _MEMORY_LIMIT = "2GB"
 MAX_READ_ATTEMPT_COUNT = 4
 
 
-@functools.cache
-def _open_database() -> duckdb.DuckDBPyConnection:
-    """It downloads no extension, writes no temporary file, and caches no bytes beyond their verification."""
-    settings: dict[str, str | bool | int | float | list[str]] = {
+def build_settings() -> dict[str, str | bool | int | float | list[str]]:
+    """Such an instance downloads no extension, and caches no bytes beyond their verification."""
+    return {
         "threads": len(os.sched_getaffinity(0)),
         "memory_limit": _MEMORY_LIMIT,
-        "temp_directory": "",
         "autoinstall_known_extensions": False,
         "autoload_known_extensions": False,
         "enable_external_file_cache": False,
         "python_enable_replacements": False,
     }
-    return duckdb.connect(config=settings)
+
+
+@functools.cache
+def _open_database() -> duckdb.DuckDBPyConnection:
+    """It writes no temporary file."""
+    return duckdb.connect(config=build_settings() | {"temp_directory": ""})
 
 
 def limit_threads(thread_count: int) -> None:

@@ -6,9 +6,10 @@ from typing import Any
 import msgspec
 
 from dpsplit.common.version import get_software_version
-from dpsplit.monitoring.api.parameters import CAMERA_PARAMETERS, COUNT_PARAMETERS, Parameter
+from dpsplit.monitoring.api.parameters import CAMERA_PARAMETERS, CELL_PARAMETERS, COUNT_PARAMETERS, Parameter
 from dpsplit.monitoring.count_reports import MAX_REPORT_ROW_COUNT
 from dpsplit.monitoring.counts import CountRow, EventRow
+from dpsplit.monitoring.positions.cell_reports import CellRow
 from dpsplit.protocol.control_room_messages import CameraStatus
 
 _ERRORS = {
@@ -24,6 +25,10 @@ _COUNTS_SUMMARY = (
     "One row per camera or group, interval, line or zone, class and direction. A value is null, never zero, if nothing "
     f"was observed. A response has at most {MAX_REPORT_ROW_COUNT:,} rows."
 )
+_CELLS_SUMMARY = (
+    "One row per map cell, group, interval and class, of the cameras that have the label vehicle. The rows without a "
+    "cell have the time without a position."
+)
 _CAMERAS_SUMMARY = "One row per camera, with its state and its labels."
 
 
@@ -31,6 +36,7 @@ def build_description() -> dict[str, Any]:
     paths = {}
     for name, summary, parameters in (
         ("counts", _COUNTS_SUMMARY, COUNT_PARAMETERS),
+        ("cells", _CELLS_SUMMARY, CELL_PARAMETERS),
         ("cameras", _CAMERAS_SUMMARY, CAMERA_PARAMETERS),
     ):
         rows = {"type": "array", "items": {"$ref": f"#/components/schemas/{name}"}}
@@ -40,6 +46,9 @@ def build_description() -> dict[str, Any]:
         paths[f"/v1/{name}.csv"] = _describe_path(
             f"export_{name}", summary, parameters, {"text/csv": {"schema": {"type": "string"}}}
         )
+    paths["/v1/cells.geojson"] = _describe_path(
+        "map_cells", _CELLS_SUMMARY, CELL_PARAMETERS, {"application/geo+json": {"schema": {"type": "object"}}}
+    )
     error_schema = {"type": "object", "properties": {"error": {"type": "string"}}, "required": ["error"]}
     return {
         "openapi": "3.1.0",
@@ -52,7 +61,12 @@ def build_description() -> dict[str, Any]:
         "paths": paths,
         "components": {
             "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}},
-            "schemas": {"counts": _describe_count_row(), "cameras": _describe_camera_row(), "error": error_schema},
+            "schemas": {
+                "counts": _describe_count_row(),
+                "cells": _describe_flat_row(_list_properties(CellRow)),
+                "cameras": _describe_camera_row(),
+                "error": error_schema,
+            },
         },
     }
 
@@ -103,6 +117,10 @@ def _describe_camera_row() -> dict[str, Any]:
         "latitude": {"type": ["number", "null"]},
         "longitude": {"type": ["number", "null"]},
     }
+    return _describe_flat_row(properties)
+
+
+def _describe_flat_row(properties: dict[str, Any]) -> dict[str, Any]:
     return {
         "type": "object",
         "properties": properties,

@@ -1,6 +1,6 @@
 """The API's query parameters. The same table checks a request and forms the OpenAPI description."""
 
-import zoneinfo
+import re
 from collections.abc import Mapping
 from typing import Any, NamedTuple, get_args
 
@@ -8,17 +8,19 @@ from multidict import MultiMapping
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.monitoring.count_reports import MAX_GROUP_KEY_COUNT
+from dpsplit.monitoring.positions.cell_reports import DEFAULT_CELL_SIZE_M
 from dpsplit.protocol.control_room_messages import EventKind
 from dpsplit.protocol.identity import NAME_PATTERN
 
 _BOOLEAN_VALUES = {"true": True, "false": False}
+_SCHEMA_TYPES: dict[type, str] = {str: "string", bool: "boolean", int: "integer"}
 _TIME_TEXT = "An ISO 8601 time, Unix seconds or milliseconds, or an age such as 7d."
 
 
 class Parameter(NamedTuple):
-    """The type of `default` is the parameter's: a text, a Boolean, or a tuple for one that can be repeated."""
+    """The type of `default` is the parameter's: a text, a Boolean, an integer, or a tuple if it can be repeated."""
 
-    default: str | bool | tuple[()]
+    default: str | bool | int | tuple[()]
     description: str
     example: object = None
     choices: tuple[str, ...] = ()
@@ -29,7 +31,7 @@ class Parameter(NamedTuple):
             return {"type": "array", "items": {"type": "string", "pattern": self.item_pattern}}
         if self.choices:
             return {"type": "string", "enum": [self.default, *self.choices]}
-        return {"type": "boolean" if isinstance(self.default, bool) else "string", "default": self.default}
+        return {"type": _SCHEMA_TYPES[type(self.default)], "default": self.default}
 
 
 _SELECTION_PARAMETERS = {
@@ -56,6 +58,11 @@ COUNT_PARAMETERS = _SELECTION_PARAMETERS | {
         "UTC", "The IANA zone of days, of `start`, and of times without an offset.", "Europe/Berlin"
     ),
 }
+CELL_PARAMETERS = {name: item for name, item in COUNT_PARAMETERS.items() if name not in ("sum", "total", "kind")} | {
+    "cell_size": Parameter(DEFAULT_CELL_SIZE_M, "The side of a cell, in meters."),
+    "line": Parameter("", "The crossings of the line of this name, in place of tracks."),
+    "interval": Parameter("", "The length of a row's interval, in m, h, d or w. By default, the whole period.", "1d"),
+}
 CAMERA_PARAMETERS = _SELECTION_PARAMETERS | {
     "alerts": Parameter(False, "Only cameras with an alert."),
 }
@@ -80,15 +87,12 @@ def parse_parameters(query: MultiMapping[str], parameters: Mapping[str, Paramete
             raise InvalidInputError(f"{name} must be one of {', '.join(parameter.choices)}, got {texts[0][:80]!r}")
         elif isinstance(parameter.default, str):
             values[name] = texts[0] or parameter.default
+        elif not isinstance(parameter.default, bool):
+            if not re.fullmatch("[0-9]{1,9}", texts[0]):
+                raise InvalidInputError(f"{name} must be a whole number, got {texts[0][:80]!r}")
+            values[name] = int(texts[0])
         elif texts[0].lower() in _BOOLEAN_VALUES:
             values[name] = _BOOLEAN_VALUES[texts[0].lower()]
         else:
             raise InvalidInputError(f"{name} must be true or false, got {texts[0][:80]!r}")
     return values
-
-
-def parse_time_zone(name: str) -> zoneinfo.ZoneInfo:
-    try:
-        return zoneinfo.ZoneInfo("UTC" if name.lower() == "utc" else name)
-    except (zoneinfo.ZoneInfoNotFoundError, ValueError, OSError):
-        raise InvalidInputError(f"time_zone must be an IANA name such as Europe/Berlin, got {name[:80]!r}") from None

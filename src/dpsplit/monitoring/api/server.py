@@ -24,9 +24,10 @@ from dpsplit.common.errors import (
 )
 from dpsplit.monitoring import counts
 from dpsplit.monitoring.api.description import build_description
-from dpsplit.monitoring.api.parameters import CAMERA_PARAMETERS, COUNT_PARAMETERS, parse_parameters, parse_time_zone
+from dpsplit.monitoring.api.parameters import CAMERA_PARAMETERS, CELL_PARAMETERS, COUNT_PARAMETERS, parse_parameters
 from dpsplit.monitoring.cameras import fetch_cameras
 from dpsplit.monitoring.count_reports import CountQuery, CountReport, format_csv, name_label_columns
+from dpsplit.monitoring.positions.cell_reports import CellReport
 from dpsplit.monitoring.web_server import describe_outage, serve_requests
 from dpsplit.protocol.control_room_messages import (
     API_TOKEN_START,
@@ -41,6 +42,7 @@ from dpsplit.transport.statement_relay import refresh_statement
 
 PATH_PREFIX = "/v1/"
 _DESCRIPTION_NAME = "openapi.json"
+_GEOJSON_NAME = "cells.geojson"
 _MAX_RUNNING_QUERY_COUNT = 2  # as in a feed service; a dashboard's other panels wait here
 _QUERY_TIMEOUT_S = 120
 _STATEMENT_INTERVAL_S = 5
@@ -108,7 +110,8 @@ class Api:
 
     async def _answer_request(self, request: web.BaseRequest) -> web.Response:
         name = request.path.removeprefix(PATH_PREFIX)
-        run_query = {"counts": self._query_counts, "cameras": self._query_cameras}.get(name.removesuffix(".csv"))
+        queries = {"counts": self._query_counts, "cells": self._query_counts, "cameras": self._query_cameras}
+        run_query = self._query_counts if name == _GEOJSON_NAME else queries.get(name.removesuffix(".csv"))
         if run_query is None and name != _DESCRIPTION_NAME:
             raise NotFoundError(f"no such path; {PATH_PREFIX}{_DESCRIPTION_NAME} lists them")
         if request.method not in ("GET", "HEAD"):
@@ -122,6 +125,8 @@ class Api:
                 body = await run_query(request, is_csv=is_csv)
         except TimeoutError:
             raise UnavailableError(f"the query has not finished within {_QUERY_TIMEOUT_S} s; narrow it") from None
+        if name == _GEOJSON_NAME:
+            return web.Response(body=body, content_type="application/geo+json")
         return web.Response(body=body, content_type="text/csv" if is_csv else "application/json", charset="utf-8")
 
     async def _check_token(self, authorization: str) -> None:
@@ -132,14 +137,15 @@ class Api:
         await call_feed_service(self._runtime, CHECK_API_TOKEN, compute_token_digest(token))
 
     async def _query_counts(self, request: web.BaseRequest, *, is_csv: bool) -> bytes:
-        values = parse_parameters(request.query, COUNT_PARAMETERS)
+        is_by_cell = request.path.startswith(f"{PATH_PREFIX}cells")
+        values = parse_parameters(request.query, CELL_PARAMETERS if is_by_cell else COUNT_PARAMETERS)
         now_s = self._runtime.get_wall_time_s()
-        time_zone = parse_time_zone(values["time_zone"])
+        time_zone = counts.parse_time_zone(values["time_zone"])
         boundaries = await asyncio.to_thread(
             counts.build_boundaries,
             since=values["since"],
             until=values["until"],
-            interval=values["interval"],
+            interval=values["interval"] or None,
             now_s=now_s,
             time_zone=time_zone,
         )
@@ -148,14 +154,17 @@ class Api:
             device_ids=values["device"],
             labels=values["label"],
             group_by=values["group_by"],
-            is_summed=values["sum"],
-            is_total=values["total"],
+            is_summed=values.get("sum", False),
+            is_total=values.get("total", False),
             shape_name=values["line"] or None,
-            kind=values["kind"] or None,
+            kind=values.get("kind") or None,
+            cell_size_m=values.get("cell_size"),
         )
         offsets_minutes = counts.list_utc_offsets(boundaries, time_zone)
-        report = CountReport(self._runtime, self._label_reader, query, now_s, offsets_minutes)
-        return await report.build_document(is_csv=is_csv)
+        arguments = self._runtime, self._label_reader, query, now_s, offsets_minutes
+        if request.path.endswith(_GEOJSON_NAME):
+            return await CellReport(*arguments).build_geojson()
+        return await (CellReport if is_by_cell else CountReport)(*arguments).build_document(is_csv=is_csv)
 
     async def _query_cameras(self, request: web.BaseRequest, *, is_csv: bool) -> bytes:
         values = parse_parameters(request.query, CAMERA_PARAMETERS)

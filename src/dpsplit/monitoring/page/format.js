@@ -8,6 +8,7 @@ export const STATES = {
   offloading: { label: "Offloading", tone: "good" },
   idle: { label: "Idle", tone: "warning" },
   silent: { label: "Silent", tone: "bad" },
+  parked: { label: "Parked", tone: "" },
   exhausted: { label: "Exhausted", tone: "warning" },
   closed: { label: "Closed", tone: "warning" },
   outdated: { label: "Outdated", tone: "bad" },

@@ -1,6 +1,7 @@
-// A map of the cameras' positions in the Mercator projection. It loads no tiles: a graticule and a scale orient it.
+// A map of the cameras' positions and the vehicles' cells, in the Mercator projection. It loads no tiles: a graticule and a scale orient it.
 
 import { callMethod, startPolling } from "./api.js";
+import { describeCell, setUpCells } from "./cells.js";
 import { createElement, setText, showTemplate } from "./dom.js";
 import { formatCount, getCameraLink } from "./format.js";
 
@@ -44,6 +45,23 @@ function buildCameras({ device_ids: deviceIds, latitudes, longitudes, states }) 
   return deviceIds.map((deviceId, index) => ({ device_id: deviceId, x: xs[index] / 360, y: projectLatitude(latitudes[index]), state: states[index] }));
 }
 
+/** A cell takes the copy of the world that is nearest to `nearX`. */
+function projectCell(cell, nearX) {
+  const [[west, south], , [east, north]] = cell.ring;
+  const shift = Math.round(nearX - west / 360);
+  return { ...cell, x: west / 360 + shift, y: projectLatitude(north), width: (east - west) / 360, height: projectLatitude(south) - projectLatitude(north) };
+}
+
+function drawCells(context, cells, view, width, height, getColor) {
+  context.strokeStyle = getColor("--muted");
+  for (const cell of cells) {
+    cell.box = [width / 2 + (cell.x - view.x) * view.scale, height / 2 + (cell.y - view.y) * view.scale, cell.width * view.scale, cell.height * view.scale];
+    context.fillStyle = cell.color ?? "transparent";
+    if (cell.color) context.fillRect(...cell.box);
+    else context.strokeRect(...cell.box);
+  }
+}
+
 function drawGraticule(context, view, width, height, getColor) {
   const step = roundDownStep((360 * 220) / view.scale);
   const digitCount = Math.max(0, -Math.floor(Math.log10(step)));
@@ -77,6 +95,7 @@ export function showMap(signal) {
   const parts = showTemplate("map-view");
   const { canvas } = parts;
   let cameras = [];
+  let cells = [];
   let visibleCameras = [];
   let view = null;
   let frameRequest = 0;
@@ -92,6 +111,7 @@ export function showMap(signal) {
     const getColor = (name) => style.getPropertyValue(name);
     context.scale(devicePixelRatio, devicePixelRatio);
     context.font = "11px system-ui, sans-serif";
+    drawCells(context, cells, view, width, height, getColor);
     drawGraticule(context, view, width, height, getColor);
     for (const camera of cameras) {
       camera.left = width / 2 + (camera.x - view.x) * view.scale;
@@ -131,7 +151,8 @@ export function showMap(signal) {
   const requestDrawing = () => (frameRequest ||= requestAnimationFrame(drawMap));
 
   function fitView() {
-    const [[west, east], [north, south]] = ["x", "y"].map((axis) => getExtent(cameras.map((camera) => camera[axis])));
+    const points = [...cameras, ...cells.flatMap((cell) => [cell, { x: cell.x + cell.width, y: cell.y + cell.height }])];
+    const [[west, east], [north, south]] = ["x", "y"].map((axis) => getExtent(points.map((point) => point[axis])));
     const scale = 0.8 * Math.min(canvas.clientWidth / (east - west), canvas.clientHeight / (south - north));
     view = { x: (west + east) / 2, y: (north + south) / 2, scale: clampValue(scale, MIN_SCALE, MAX_FITTED_SCALE) };
     requestDrawing();
@@ -157,15 +178,19 @@ export function showMap(signal) {
     return visibleCameras.filter((camera) => getDistance(camera) < PICK_DISTANCE_PX).sort((first, second) => getDistance(first) - getDistance(second));
   }
 
+  function pickCell({ offsetX, offsetY }) {
+    return cells.find(({ box }) => box && offsetX >= box[0] && offsetX < box[0] + box[2] && offsetY >= box[1] && offsetY < box[1] + box[3]);
+  }
+
   /** Cameras of one site can share a position, so a click lists them. */
-  function showSelection(picked) {
+  function showSelection(picked, cell) {
     const links = picked.slice(0, 12).map((camera) => createElement("a", { href: getCameraLink(camera) }, `${camera.device_id} (${STATES.get(camera.state).label.toLowerCase()})`));
-    parts.selection.replaceChildren(...links, picked.length > links.length ? `and ${formatCount(picked.length - links.length)} more; zoom in` : "");
+    parts.selection.replaceChildren(...links, picked.length > links.length ? `and ${formatCount(picked.length - links.length)} more; zoom in` : "", cell ? describeCell(cell) : "");
   }
 
   function showPositions(positions) {
     cameras = buildCameras(positions);
-    parts.map.hidden = !cameras.length;
+    parts.map.hidden = !cameras.length && !cells.length;
     const counts = Map.groupBy(cameras, (camera) => camera.state);
     const entries = [...STATES].reverse().filter(([state]) => counts.has(state)).map(([state, { label, color }]) => {
       const entry = createElement("span", {}, `${label} ${formatCount(counts.get(state).length)}`);
@@ -182,9 +207,19 @@ export function showMap(signal) {
 
   function clearPositions() {
     cameras = [];
-    parts.map.hidden = true;
+    parts.map.hidden = !cells.length;
     parts.legend.replaceChildren();
     setText(parts.note, "The cameras' states are unknown.");
+    requestDrawing();
+  }
+
+  function showCells(newCells) {
+    const isNew = !cells.length;
+    cells = newCells.map((cell) => projectCell(cell, cameras[0]?.x ?? newCells[0].ring[0][0] / 360));
+    parts.map.hidden = !cameras.length && !cells.length;
+    parts.selection.replaceChildren();
+    if (cells.length && isNew) fitView();
+    requestDrawing();
   }
 
   canvas.onpointerdown = (event) => {
@@ -202,7 +237,7 @@ export function showMap(signal) {
     panView(rightPx, downPx);
   };
   canvas.onpointerup = (event) => {
-    if (drag?.distance < 5) showSelection(pickCameras(event));
+    if (drag?.distance < 5) showSelection(pickCameras(event), pickCell(event));
     drag = null;
   };
   canvas.onpointercancel = () => (drag = null);
@@ -218,6 +253,7 @@ export function showMap(signal) {
   parts.zoomIn.onclick = () => zoomView(2);
   parts.zoomOut.onclick = () => zoomView(0.5);
   parts.fit.onclick = fitView;
+  setUpCells(parts, signal, showCells);
   addEventListener("resize", requestDrawing, { signal });
   startPolling(signal, POLL_INTERVAL_MS, () => callMethod("list_positions", {}, TIMEOUT_MS), showPositions, clearPositions);
 }

@@ -5,9 +5,9 @@ import { setText, showError, showTemplate, updateTable } from "./dom.js";
 import { capitalizeText, formatCount, formatPercent, formatSeconds, formatWords, listUtcOffsets } from "./format.js";
 
 const PAGE_SIZE = 50;
-const QUERY_TIMEOUT_MS = 130_000;
+export const QUERY_TIMEOUT_MS = 130_000;
 const POLL_INTERVAL_MS = 60_000;
-const PERIODS = [
+export const PERIODS = [
   { label: "Today", firstDay: 0, endDay: 1 },
   { label: "Yesterday", firstDay: -1, endDay: 0 },
   { label: "Last 7 full days", firstDay: -7, endDay: 0 },
@@ -25,7 +25,7 @@ const MEASURES = [
 ];
 
 /** Return the local midnights of the period, in minutes since the Unix epoch. */
-function listMidnights({ firstDay, endDay }) {
+export function listMidnights({ firstDay, endDay }) {
   const now = new Date();
   const getMidnight = (_, index) => new Date(now.getFullYear(), now.getMonth(), now.getDate() + firstDay + index) / 60_000;
   return [...new Set(Array.from({ length: endDay - firstDay + 1 }, getMidnight))];

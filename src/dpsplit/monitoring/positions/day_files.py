@@ -1,0 +1,85 @@
+"""The imported positions: one NumPy archive for each UTC day, whose CRC-32 reveals damage."""
+
+import zipfile
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from dpsplit.common.errors import DpsplitError
+from dpsplit.common.files import inherit_directory_owner, lock_directory, open_file_atomically
+from dpsplit.configuration.deployment import Configuration
+
+DAY_S = 86400
+STEPS_PER_DEGREE = 1_000_000
+FIX_DTYPE = np.dtype([("second", "<i4"), ("latitude", "<i4"), ("longitude", "<i4")])
+_FORMAT_VERSION = 1
+
+Tracks = dict[str, NDArray[np.void]]  # by vehicle: its fixes, in the order of their distinct seconds of the day
+
+
+def get_directory(configuration: Configuration) -> Path:
+    return configuration.data_directory / "positions"
+
+
+def read_tracks(directory: Path, day: int) -> Tracks:
+    path = _get_path(directory, day)
+    try:
+        with np.load(path) as archive:
+            if archive["format_version"] != _FORMAT_VERSION:
+                raise DpsplitError(f"{path} is of a later release")
+            return dict(zip(archive["vehicles"].tolist(), np.split(archive["fixes"], archive["ends"]), strict=False))
+    except FileNotFoundError:
+        return {}
+    except (OSError, ValueError, KeyError, EOFError, NotImplementedError, zipfile.BadZipFile) as error:
+        raise DpsplitError(f"{path} cannot be read: {error}; if it is damaged, delete it and import again") from error
+
+
+def add_tracks(directory: Path, day: int, new_tracks: Tracks) -> None:
+    """A new fix replaces a stored one of its vehicle and second. The caller holds the directory's lock."""
+    tracks = read_tracks(directory, day)
+    for vehicle, fixes in new_tracks.items():
+        if vehicle in tracks:
+            fixes = np.concatenate([fixes, tracks[vehicle]])
+            fixes = fixes[np.unique(fixes["second"], return_index=True)[1]]
+        tracks[vehicle] = fixes
+    _write_tracks(directory, day, tracks)
+
+
+def delete_positions(directory: Path, start_s: int, end_s: int) -> int:
+    """Return the number of deleted positions."""
+    if not directory.is_dir():
+        return 0
+    deleted_count = 0
+    with lock_directory(directory, "an import"):
+        for day in range(start_s // DAY_S, (end_s - 1) // DAY_S + 1):
+            tracks = read_tracks(directory, day)
+            kept_tracks = {}
+            for vehicle, fixes in tracks.items():
+                first, last = fixes["second"].searchsorted([start_s - day * DAY_S, end_s - day * DAY_S]).tolist()
+                deleted_count += last - first
+                if last - first < len(fixes):
+                    kept_tracks[vehicle] = np.delete(fixes, slice(first, last))
+            if tracks:
+                _write_tracks(directory, day, kept_tracks)
+    return deleted_count
+
+
+def _write_tracks(directory: Path, day: int, tracks: Tracks) -> None:
+    path = _get_path(directory, day)
+    if not tracks:
+        path.unlink(missing_ok=True)
+        return
+    with open_file_atomically(path) as file:
+        np.savez(
+            file,
+            format_version=_FORMAT_VERSION,
+            vehicles=np.array(list(tracks), np.str_),
+            ends=np.cumsum([len(fixes) for fixes in tracks.values()], dtype=np.int64),
+            fixes=np.frombuffer(b"".join([fixes.tobytes() for fixes in tracks.values()]), FIX_DTYPE),
+        )
+    inherit_directory_owner(path)
+
+
+def _get_path(directory: Path, day: int) -> Path:
+    return directory / f"{np.datetime64(day, 'D')}.npz"
