@@ -1,5 +1,6 @@
 """A crossing is current within 2 s, also if it just misses an exchange with the workers and a report."""
 
+import asyncio
 import contextlib
 from types import SimpleNamespace
 
@@ -49,7 +50,7 @@ async def test_a_crossing_is_reported_within_2_s_of_its_release(tmp_path, monkey
     arrival_delay_s = measure_tracking_delay(fps) + REPORT_INTERVAL_S
     arrival_times_s, report_delays_s = [2 + 1.02 * index for index in range(50)], []  # at every phase of a second
     await (edge := Edge(tmp_path, monkeypatch)).restart()
-    monkeypatch.setattr(edge_feed, "asyncio", SimpleNamespace(sleep=pass_time))
+    monkeypatch.setattr(edge_feed, "asyncio", SimpleNamespace(sleep=pass_time, Event=asyncio.Event))
     monkeypatch.setattr(edge.feed._outbox, "add_report", add_report)
     with contextlib.closing(edge.feed._outbox), pytest.raises(TimeoutError):
         await edge.feed._write_reports()

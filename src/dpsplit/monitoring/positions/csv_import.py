@@ -185,6 +185,8 @@ def _add_file(database: duckdb.DuckDBPyConnection, path: Path, chosen_names: Map
         database.execute(_ADD_ROWS, {"header_cell": latitude_name.strip()})
     except duckdb.InvalidInputException as error:
         problem = str(error).removeprefix("Invalid Input Error: ").split("Possible ")[0]
+        if "invalid state" in problem:
+            problem = "its lines end in both CRLF and LF, as those of joined files can; import each file as it is"
         raise InvalidInputError(" ".join(problem.split())[:400]) from error
 
 
