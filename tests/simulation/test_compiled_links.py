@@ -166,6 +166,7 @@ class Process:
             network=network,
             delay=delay,
             table=self.table,
+            row=1,
             clock=self.clock,
             camera=Camera(view=CameraView(fps=self.fps, warp_secret=b"unused")),
             home_edge="edge",
@@ -317,7 +318,7 @@ async def test_compiled_link_sends_and_delivers_what_the_interpreted_one_does(
 
 
 @pytest.mark.parametrize("has_edge", [True, False])
-async def test_frame_makes_few_calls_into_the_interpreter_and_leaks_no_object(start_process, has_edge):
+async def test_frame_calls_no_interpreted_method_and_leaks_no_object(start_process, has_edge):
     """A method that Numba can no longer compile still works, at many times the cost. This test names it."""
     process = start_process()
     process.runner.schedule_slots(process.start_s, 60, process.start_s)
@@ -341,9 +342,8 @@ async def test_frame_makes_few_calls_into_the_interpreter_and_leaks_no_object(st
         process.run_batches(20)
     finally:
         sys.setprofile(None)
-    assert call_counts.pop("PendingSlot.__init__") == pytest.approx(20 * FPS, abs=1)
-    assert call_counts.pop("PendingSlot.build_outcome") == pytest.approx(20 * FPS, abs=3)
     assert call_counts.total() < 10 * FPS, call_counts
+    assert len(process.read_records(0, RecordKind.RESULT)) > 20 * FPS
     assert count_slots() < slot_count + FPS
 
 

@@ -19,12 +19,12 @@ from dpsplit.edge.compilation import copy_items
 from dpsplit.flat_objects import FlatObject, declare_fields
 from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.privacy.levels import MAX_CELL_COUNT
-from dpsplit.privacy.release import _CONSTRUCTION_TOKEN, Release
+from dpsplit.privacy.release import Release
 from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, ReplyHeader, RequestHeader
 from dpsplit.simulation import history_frames
 from dpsplit.simulation.canary_filter import is_suspect
 from dpsplit.simulation.compiled_library import compile_entry_point
-from dpsplit.simulation.compiled_objects import ObjectType, build_call, build_cast, view_bytes
+from dpsplit.simulation.compiled_objects import build_allocator, build_cast, view_bytes
 from dpsplit.simulation.compiler import build_packer, build_unpacker, interpret_function, replace_function
 from dpsplit.simulation.history_frames import FrameWriter
 from dpsplit.simulation.precomputed import choose_draw
@@ -35,6 +35,7 @@ _REQUEST_HEADER_BYTES = REQUEST_STRUCT.size
 _REPLY_HEADER_BYTES = REPLY_STRUCT.size
 _pack_request = build_packer(REQUEST_STRUCT)
 _unpack_request = build_unpacker(REQUEST_STRUCT, RequestHeader)
+_allocate_release = build_allocator(Release)
 _cast_datagram = build_cast(SendDatagram)
 _cast_result = build_cast(DeliverResult)
 
@@ -52,14 +53,6 @@ class _SlotDue(NamedTuple):
     device: PrecomputedDevice
 
 
-def wrap_payload(payload: bytes, cost: int) -> Release:
-    """The mechanism's own sampler has drawn `payload`."""
-    return Release(payload, cost, False, _CONSTRUCTION_TOKEN)
-
-
-_wrap_payload = build_call(wrap_payload, ObjectType(Release))
-
-
 def _create_release(self: DeviceStateMachine, slot: PendingSlot, due: _SlotDue) -> None:
     device = due.device
     level = device.layout.get_level(slot.cost)
@@ -67,7 +60,11 @@ def _create_release(self: DeviceStateMachine, slot: PendingSlot, due: _SlotDue) 
     device.layout.encode_draw(device.draws, choose_draw(device.scene, due.timestamp_s), slot.sequence, clean_cells)
     payload = np.empty(level.payload_size_bytes, np.uint8)
     statuses = device.layout.fill_payload(clean_cells, level, payload)
-    slot.release = _wrap_payload((payload, slot.cost))
+    release = _allocate_release()  # the mechanism's own sampler has drawn its payload
+    release.payload = payload
+    release.cost = slot.cost
+    release.reports_miss = False
+    slot.release = release
     copy_items(self.log_release(slot, due, len(payload)), payload)  # type: ignore[arg-type]
     if slot.sequence % STATUS_INTERVAL == 0:
         self.controller.observe_status(statuses=statuses)

@@ -78,6 +78,8 @@ class ObjectType(types.Type):
         super().__init__(f"{python_class.__module__}.{python_class.__name__}{suffix}")
 
     def unify(self, context: Any, other: Any) -> Any:
+        if self.python_class in (NoneType, int) and isinstance(other, types.Integer):
+            return ObjectType(int)
         return other if self.python_class is NoneType and isinstance(other, ObjectType) else None
 
 
@@ -177,8 +179,9 @@ def _cast_object(context: Any, builder: Any, source_type: Any, target_type: Any,
     return value
 
 
+@_lower_cast(types.Integer, ObjectType)
 @_lower_cast(types.Array, ObjectType)
-def _cast_array(context: Any, builder: Any, source_type: Any, target_type: Any, value: Any) -> Any:
+def _cast_value(context: Any, builder: Any, source_type: Any, target_type: Any, value: Any) -> Any:
     content = _retain_object(context, builder, _box_value(context, builder, source_type, value))
     context.get_python_api(builder).decref(content)
     return content
@@ -241,6 +244,21 @@ def build_call(function: Any, result_type: Any, keywords: tuple[str, ...] = ()) 
         return result_type(values), generate_code
 
     return call_function
+
+
+@functools.cache
+def build_allocator(python_class: Any) -> Callable[[], Any]:
+    """Return a function for compiled code, which gives an instance of `python_class` without calling `__init__`."""
+
+    @define_intrinsic
+    def allocate_object(context: Any) -> Any:
+        def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+            class_argument = (ObjectType(type), _load_constant(context, builder, python_class))
+            return lower_call(context, builder, python_class.__new__, signature.return_type, [class_argument])
+
+        return ObjectType(python_class)(), generate_code
+
+    return allocate_object
 
 
 @functools.cache

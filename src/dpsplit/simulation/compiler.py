@@ -3,7 +3,7 @@
 A method, a property or a function of this package is compiled when a compiled caller needs it. It works on the objects
 that the interpreter uses too (`compiled_objects`). Integers have 64 bits there, and an error message has no values.
 
-Compiled code calls the interpreter for a constructor, for a method of any other class, for a method that is marked with
+Compiled code calls the interpreter for a constructor or a method of any other class, for a method that is marked with
 `interpret_function`, and for a method of `dpsplit.device` that Numba cannot compile. The device's rare paths can
 therefore use all of Python. The result's type is then that of the annotation. This module logs each such method at the
 debug level, with Numba's reason.
@@ -60,6 +60,11 @@ def _is_object_class(value: object) -> bool:
     return is_own_class and not issubclass(value, tuple | BaseException | enum.Enum)  # type: ignore[arg-type]
 
 
+def _initialize_object(instance: Any, arguments: tuple[Any, ...]) -> Any:
+    instance.__init__(*arguments)
+    return instance
+
+
 class _SourceAdapter(ast.NodeTransformer):
     """Replaces what Numba cannot compile, or compiles to slow code. A call's result stays the same."""
 
@@ -90,9 +95,13 @@ class _SourceAdapter(ast.NodeTransformer):
         callee = self._find_global(node.func)
         if not _is_object_class(callee):
             return self.generic_visit(node)
+        if issubclass(callee, FlatObject) and not node.keywords:
+            instance = ast.Call(self.define_global(compiled_objects.build_allocator(callee)), [], [])
+            arguments = ast.Tuple([self.visit(argument) for argument in node.args], ast.Load())
+            return ast.Call(self.define_global(compile_function(_initialize_object)), [instance, arguments], [])
         keywords = tuple(str(keyword.arg) for keyword in node.keywords)
-        arguments = [self.visit(argument) for argument in (*node.args, *(keyword.value for keyword in node.keywords))]
-        return self.build_call(compiled_objects.build_call(callee, ObjectType(callee), keywords), arguments)
+        values = [self.visit(value) for value in (*node.args, *(keyword.value for keyword in node.keywords))]
+        return self.build_call(compiled_objects.build_call(callee, ObjectType(callee), keywords), values)
 
     def visit_Constant(self, node: ast.Constant) -> ast.AST:
         return self._build_constant(node.value) if node.value is None or isinstance(node.value, bytes) else node

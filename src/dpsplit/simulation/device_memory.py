@@ -39,6 +39,7 @@ from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT, UpdateMechan
 from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
+from dpsplit.simulation.loop_lag import LoopLag
 from dpsplit.transport.credentials import Credentials
 from dpsplit.transport.rpc_server import serve_methods
 from dpsplit.transport.runtime import Runtime
@@ -136,6 +137,7 @@ def prepare_shared_process() -> None:
     """
     os.fsync = lambda descriptor: None  # type: ignore[assignment]
     files.open_file_atomically = _open_unshared_file  # type: ignore[assignment]
+    asyncio.timeout = LoopLag().create_timeout  # type: ignore[assignment]
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     gc.set_threshold(_COLLECTION_THRESHOLD)
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_SHARED_THREAD_COUNT))

@@ -14,6 +14,7 @@ from dpsplit.protocol.identity import Role
 NO_TRIGGER = -1
 _HEADER_SIZE = 4
 _COLUMN_COUNT = 15 + len(Role)
+_OFFLOADED_COLUMN = 4
 _LINK_FAULT_COLUMN = 13
 _VALUE_BYTES = 8
 # The simulated wall time while time 0 is not yet chosen. It is negative, so the coordinator opens no round.
@@ -41,7 +42,7 @@ class FaultTable:
         columns = [self._values[_HEADER_SIZE + column :: _COLUMN_COUNT] for column in range(_COLUMN_COUNT)]
         self.partition_counts, self.drop_counts, self.clock_offsets_s, self.trigger_indexes = columns[:4]
         # For live progress only: the report counts the history.
-        self.offloaded_counts, self.local_counts, self.ineligible_counts = columns[4:7]
+        self.offloaded_counts, self.local_counts, self.ineligible_counts = columns[_OFFLOADED_COLUMN:7]
         self.request_drop_counts, self.datagram_drop_counts, self.byte_durations_s = columns[7:10]
         self.stall_counts = columns[10]
         self.extra_delays_s = columns[11]
@@ -67,6 +68,10 @@ class FaultTable:
     def locate_partition_count(self, row: int) -> int:
         """Return the index of `partition_counts[row]` in `values`."""
         return _HEADER_SIZE + _COLUMN_COUNT * row
+
+    def locate_offloaded_count(self, row: int) -> int:
+        """Return the index of `offloaded_counts[row]` in `values`."""
+        return _HEADER_SIZE + _COLUMN_COUNT * row + _OFFLOADED_COLUMN
 
     def get_time_s(self) -> float:
         """Return the scenario's time, which no fault affects."""

@@ -15,8 +15,9 @@ from dpsplit.simulation.scenario import Action, Scenario
 # A denser process has fuller batches. At these limits, its frames use a sixth of a core.
 _MAX_PROCESS_FRAME_RATE = 6000
 _MAX_PROCESS_DEVICE_COUNT = 400
-# The interpreter runs the devices of a failed edge until they have moved. At this rate, they use most of a core.
-_MAX_FAILOVER_FRAME_RATE = 1200
+# The interpreter delays the datagrams of a link with one of these faults. At this rate, that takes half of a core.
+_DELAYING_ACTIONS = (Action.DELAY_LINK, Action.STALL_LINK, Action.SLOW_LINK)
+_MAX_DELAYED_FRAME_RATE = 2400
 # A district's precomputed devices form this many slices, of which a fault selects a fraction.
 _SLICE_COUNT = 10
 # A process that builds uploads more often than this delays its frames on a saturated host.
@@ -56,15 +57,12 @@ def _deal_devices(plans: Sequence[DevicePlan], count: int) -> list[DeviceProcess
     return [DeviceProcessPlan(group[0].device_id, group) for group in groups if group]
 
 
-def _compute_failover_frame_rate(plans: Sequence[DevicePlan], scenario: Scenario) -> float:
-    """Return the highest frame rate of `plans` whose home edges fail, or whose links are late, at one time."""
+def _compute_delayed_frame_rate(plans: Sequence[DevicePlan], scenario: Scenario) -> float:
+    """Return the highest frame rate of `plans` whose links, or those of whose home edges, are late at one time."""
     fractions_by_time: dict[float, dict[int, float]] = collections.defaultdict(dict)  # by district
     for fault in scenario.faults:
-        for district in scenario.list_target_indexes(fault):
-            if fault.role is Role.EDGE:
-                fractions_by_time[fault.at_s][district] = 1
-            elif fault.action in (Action.DELAY_LINK, Action.STALL_LINK) and fault.fraction:
-                fractions_by_time[fault.at_s].setdefault(district, fault.fraction)
+        if fault.action in _DELAYING_ACTIONS and fault.role in (Role.EDGE, Role.DEVICE):
+            fractions_by_time[fault.at_s] |= dict.fromkeys(scenario.list_target_indexes(fault), fault.fraction or 1)
     rates = (
         sum(plan.fps * fractions.get(plan.district, 0) for plan in plans) for fractions in fractions_by_time.values()
     )
@@ -80,7 +78,7 @@ def _count_processes(plans: Sequence[DevicePlan], scenario: Scenario) -> int:
         max(
             min(upload_rate * _MIN_UPLOAD_INTERVAL_S, _SLICE_COUNT * district_count),
             frame_rate / _MAX_PROCESS_FRAME_RATE,
-            _compute_failover_frame_rate(plans, scenario) / _MAX_FAILOVER_FRAME_RATE,
+            _compute_delayed_frame_rate(plans, scenario) / _MAX_DELAYED_FRAME_RATE,
             len(plans) / _MAX_PROCESS_DEVICE_COUNT,
         )
     )

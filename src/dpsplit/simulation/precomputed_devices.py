@@ -142,6 +142,9 @@ class PrecomputedDevice(FlatObject):
     layout: LayoutTable
     routes: list[Route]  # of the primary and the standby session
     control_time_s: float  # when the latest input from a procedure call came; no later slot may precede it
+    _table_values: Floats
+    _offloaded_count_index: int
+    _offloaded_reason_index: int
     _model_prefix: Annotated[int, ctypes.c_uint64]
     # Of the frames that await a result, by frame index modulo the length.
     _capture_times_s: Floats
@@ -157,6 +160,7 @@ class PrecomputedDevice(FlatObject):
         network: RecordingNetwork,
         delay: LinkDelay,
         table: FaultTable,
+        row: int,
         clock: EventClock,
         camera: Camera,
         home_edge: str,
@@ -183,6 +187,9 @@ class PrecomputedDevice(FlatObject):
         self.routes = []
         self._routed_sessions: tuple[object, ...] = ()
         self._table = table
+        self._table_values = table.values
+        self._offloaded_count_index = table.locate_offloaded_count(row)
+        self._offloaded_reason_index = recorder.index_reason(None)
         self._has_labels = has_labels
         self._update_source = update_source
         self._run_update = run_update
@@ -224,6 +231,9 @@ class PrecomputedDevice(FlatObject):
         if reply is not None and latency_ms > DEADLINE_MS:
             reason = Reason.TIMEOUT
             reply = None
+        if reason is None:
+            self._table_values[self._offloaded_count_index] += 1
+        reason_index = self._offloaded_reason_index if reason is None else self._count_reason(reason)
         self.writer.append_result(
             now_s,
             outcome.frame_index,
@@ -231,13 +241,13 @@ class PrecomputedDevice(FlatObject):
             0 if outcome.model_version is None else int(outcome.model_version),
             self._capture_model_prefixes[index],
             latency_ms,
-            self._count_reason(reason),
+            reason_index,
             reply,
             reply is not None,
         )
 
     @interpret_function
-    def _count_reason(self, reason: Reason | None) -> int:
+    def _count_reason(self, reason: Reason) -> int:
         self._count_result(reason)
         return self.recorder.index_reason(reason)
 

@@ -313,6 +313,7 @@ class SimulationProgram:
                 network=recording_network,
                 delay=delay,
                 table=self._table,
+                row=row,
                 clock=clock,
                 camera=camera,
                 home_edge=self._configuration.edges[plan.district].name,
