@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 
 from dpsplit.common.events import Event, Ready
 from dpsplit.common.parallel import map_in_processes
-from dpsplit.common.tasks import run_concurrently, wait_with_timeout
+from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.configuration.endpoints import StoreEndpoint
 from dpsplit.detector.camera_detector import CameraDetector
@@ -50,6 +50,7 @@ from dpsplit.simulation.recorder import Recorder
 from dpsplit.simulation.scenario import Action, Scenario
 from dpsplit.simulation.shared_socket import MAX_ADVANCE_S, SharedSocket
 from dpsplit.simulation.simulated_camera import LoadShedder, SimulatedCamera, get_scene_index
+from dpsplit.simulation.start_pacer import StartPacer
 from dpsplit.simulation.timer_wheel import MIN_RESOLUTION_S, TimerWheel
 from dpsplit.simulation.trace import load_saved_trace
 from dpsplit.simulation.trainer_pool import TRAINER_NAME_PREFIX, TrainerPool
@@ -68,10 +69,6 @@ _MAX_BATCH_INTERVAL_S = 0.008
 _MAX_HELD_REPLY_S = 0.5  # a process has room for the replies of this time
 # At a low frame rate, wake-ups cost more than frames, so all processes share a coarse grid if no link has a delay.
 _SPARSE_BATCH_INTERVAL_S, _MAX_SPARSE_FRAME_RATE = 0.02, 500
-# With more devices between their start and their first session, a process that is short of CPU reads all their
-# replies too late, and none gets online. A device that takes longer than the timeout no longer holds back another.
-_MAX_STARTING_COUNT = 64
-_START_PERMIT_TIMEOUT_S = 10
 _APPROVER_NICENESS = 12  # in a deployment it has a machine of its own, and delays no frame
 # The events that the runner follows, with the values that it needs of each.
 _FORWARDED_EVENTS = {
@@ -355,7 +352,7 @@ class SimulationProgram:
     ) -> None:
         """All devices of a host start together, once each has done the work that needs no server."""
         header = self._table.header
-        start_permits = asyncio.Semaphore(_MAX_STARTING_COUNT)
+        start_pacer = StartPacer()
         offline_count = len(devices)
         for device in devices:
             device_memory.load_keys(device.runtime.credentials)
@@ -364,13 +361,11 @@ class SimulationProgram:
                 device.driver.machine.budget.initial_age_s = STEADY_AGE_S
 
         async def run_device(device: _RunningDevice) -> None:
-            await start_permits.acquire()
+            await start_pacer.wait_for_turn()
             await run_concurrently(device.run(), report_online_state(device))
 
         async def report_online_state(device: _RunningDevice) -> None:
             nonlocal offline_count
-            await wait_with_timeout(device.driver.wait_until_online(), _START_PERMIT_TIMEOUT_S)
-            start_permits.release()
             await device.driver.wait_until_online()
             offline_count -= 1
             if offline_count:
