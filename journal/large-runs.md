@@ -3,3 +3,32 @@
 ## A first look at 400,000
 
 **The question, which one machine cannot answer.** What breaks first when 400,000 cameras enrol, start and take part in a round in one deployment? Their processes need 180 GB. The start, the control plane and the counts depend on the number of cameras and hardly on their frame rate, so 1 frame/s and about 300 cores suffice.
+
+That run was `national_fleet.toml` at commit 9138e5bf, with 12 accountants, 60 edges of one worker on 12 hosts, and 20,000 cameras on each of 20 hosts. It had 330 shared AMD EPYC cores, and cost 55 core-hours. **It never reached time 0.** We stopped it 230 s after the cameras' start.
+
+| Step | Result |
+| --- | --- |
+| Enrolment and lines of 400,000 cameras, from 20 hosts at once | About 70 s |
+| Grants | 99.8% of one host's cameras had one after 140 s, with 1.6 logged timeouts each. |
+| Sessions | A storm that did not clear. Every edge's control process and every device host stayed saturated. |
+
+| Process | Where its samples were |
+| --- | --- |
+| An edge's control process | 34% datagram calls, 16% the first boot's TLS, and 10 to 13% liveness for 32 feed services, although no frame had been sent. Its socket's buffer of 4 MB stayed full, and each host dropped 1,700 datagrams a second. |
+| A process of 400 cameras | Half in the search for an edge. The host had 20,000 sockets open, one per attempt, and ran out of ports. |
+| An accountant | 41% datagram calls, and 11% scans of all accounts for the feed services |
+| The store | One member's supervisor at 95% of a core while another was at 38%. An idle etcd took 0.7 cores, for the polls of 110 servers. |
+
+We had expected the accountants to be the limit, since [the known limits](control-plane.md) were theirs. They were slow, but they finished. The edges did not, because lateness added load in three ways:
+
+1. A server drops requests that have waited for 0.5 s, so each exchange succeeded by chance. A session needs several in a row, and each was sent again every second.
+2. A camera whose edge was slow asked others too, and gave up sessions that had just opened. One host logged 37,600 takeovers and 53,600 failed first sessions.
+3. The simulator started 64 cameras per process, which is 3,200 per host and ten seconds of its CPU. It then read timely replies too late.
+
+The third was the simulator's fault, and its remedy is harder on the product. A limit on unfinished starts waits for slow servers, which real cameras do not. A process now starts cameras for as long as its own event loop keeps up (`simulation/start_pacer.py`).
+
+| 4,800 cameras and their servers on three shared cores, one run each | 99% have a session | Logged problems |
+| --- | --- | --- |
+| 64 unfinished starts per process | 45 s | 2,776 |
+| A lag of at most 20 ms | 60 s | 86 |
+| **A lag of at most 60 ms** | 43 s | 29 |
