@@ -196,6 +196,20 @@ async def restart_edges(fleet, options):
     return await measure_return(fleet, 60)
 
 
+async def start_fleet(fleet, options):
+    """All cameras start within 3 s, and a control process needs 10 s for the first sessions of its district."""
+    fleet.add_edges(options.edge_count, capacity=2 * options.district_size)
+    for edge in fleet.edges:
+        edge.handshake_duration_s = 10 / options.district_size
+    await asyncio.sleep(2)
+    for edge in fleet.edges * options.district_size:
+        asyncio.get_running_loop().call_later(random.uniform(0, 3), fleet.add_cameras, edge, 1)
+    result = await measure_return(fleet, 60)
+    return result | {
+        "standby_percent": round(100 * sum(camera.has_standby for camera in fleet.cameras) / len(fleet.cameras))
+    }
+
+
 async def replay_trace(fleet, options):
     with gzip.open(options.trace, "rt") as lines:
         round_trips_s = [float(row["round_trip_ms"] or math.inf) / 1000 for row in csv.DictReader(lines)]
@@ -230,6 +244,7 @@ CASES = {
     "crash_loop": (run_crash_loop,),
     "link_outage": (cut_links,),
     "power_loss": (restart_edges,),
+    "cold_start": (start_fleet,),
     "trace": (replay_trace,),
 }
 

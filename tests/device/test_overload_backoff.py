@@ -5,7 +5,7 @@ from dpsplit.device.overload_backoff import MAX_RECOVERY_S, OverloadBackoff
 
 @pytest.mark.parametrize(
     ("stall_count", "elapsed_s", "expected_count"),
-    [(0, 0, 100), (2, 0, 100), (3, 0, 75), (50, 0, 20), (50, MAX_RECOVERY_S + 0.01, 100)],
+    [(0, 0, 100), (2, 0, 100), (3, 0, 50), (50, 0, 20), (50, MAX_RECOVERY_S + 0.01, 100)],
 )
 def test_released_fraction_falls_with_refusals_and_recovers(stall_count, elapsed_s, expected_count):
     backoff = OverloadBackoff()

@@ -45,7 +45,7 @@ _BATCH_WAIT_S = 0.004
 _MAX_BACKLOG_S = 0.025
 _MAX_HOST_BACKLOG_S = 0.2
 _PRESENCE_TIMEOUT_S = 2.0
-_MAX_CALL_DURATION_S = 8.5
+_MAX_TIMEOUT_EXTENSION_S = 6.0
 _PROBE_COST = 0.1  # in handshakes
 _SILENT_LIST_DURATION_S = 21.0  # three accountants, once timeouts have raised the client's estimate of the round trip
 _TARGET_UTILIZATION = 0.8
@@ -100,7 +100,7 @@ class Edge:
             name=self.name,
             endpoint=self.endpoint,
             client=SimpleNamespace(call_method=self._announce),
-            fleet=SimpleNamespace(get_endpoints=lambda role: [None]),
+            fleet=SimpleNamespace(get_endpoints=lambda role: [None], primary_accountants=[None]),
             configuration=SimpleNamespace(rounds=SimpleNamespace(interval_s=600)),
         )
         pool = SimpleNamespace(list_serving_workers=lambda: [self._worker])
@@ -119,7 +119,7 @@ class Edge:
     def queue_call(self, *, is_probe):
         """Return the time until the control process has answered a call, which is infinite if it drops that."""
         wait_s = max(0, self._calls_end_s - self._fleet.now_s)
-        if not self.is_alive or wait_s > MAX_QUEUE_TIME_S:
+        if not self.is_alive or (wait_s > MAX_QUEUE_TIME_S and not is_probe):
             return math.inf
         self._calls_end_s = self._fleet.now_s + wait_s + self.handshake_duration_s * (_PROBE_COST if is_probe else 1)
         return wait_s
@@ -207,6 +207,7 @@ class Edge:
             closed_session_ids=closed_ids,
             promoted_session_ids=[session.id for session in primaries],
             active_session_count=len(active),
+            other_district_session_count=sum(session.camera.link._home_edge != self.name for session in active),
             frame_rate=len(active) * FPS,
             late_percent=int(statistics.median([session.late_percent for session in active] or [0])),
             late_percent_sum=sum(session.late_percent for session in active),
@@ -233,7 +234,12 @@ class Camera:
         runtime = SimpleNamespace(
             name=name,
             client=SimpleNamespace(call_identified_method=self._open_session, call_method=self._call_method),
-            fleet=SimpleNamespace(get_endpoints=fleet.get_endpoints, report_number=lambda number: None),
+            fleet=SimpleNamespace(
+                get_endpoints=fleet.get_endpoints,
+                report_number=lambda number: None,
+                reported_home_edge_key=0,
+                primary_accountants=[EdgeEndpoint(name="other", port=1)],
+            ),
             network=SimpleNamespace(open_channel=self._open_channel),
             configuration=SimpleNamespace(rounds_disabled_reason=""),
         )
@@ -303,15 +309,17 @@ class Camera:
 
     async def _reach_edge(self, edge, timeout_s, *, round_trip_count):
         """Wait for that many round trips and the control process's queue, and return the duration of one."""
-        timeout_at_s = self._fleet.now_s + (_MAX_CALL_DURATION_S if edge.is_alive else timeout_s)
+        timeout_at_s = self._fleet.now_s + timeout_s + _MAX_TIMEOUT_EXTENSION_S * edge.is_alive
+        interval_s = 0.5  # until the retransmission, if it is at least 1
         while True:
             round_trip_s = self.network.draw_round_trip_s(edge, self._fleet.now_s)
             wait_s = edge.queue_call(is_probe=round_trip_count == 1) if round_trip_s < math.inf else math.inf
             if wait_s < math.inf:
                 await asyncio.sleep(round_trip_count * round_trip_s + wait_s)
                 return round_trip_s
-            await asyncio.sleep(1)  # until the retransmission
-            if self._fleet.now_s > timeout_at_s:
+            await asyncio.sleep(min(max(1, interval_s) * random.uniform(0.75, 1), timeout_at_s - self._fleet.now_s))
+            interval_s *= 2
+            if self._fleet.now_s >= timeout_at_s - 1e-6:
                 raise UnavailableError("no answer")
 
     async def _open_session(self, endpoint, method, request, *, timeout_s):

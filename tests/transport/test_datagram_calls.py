@@ -15,6 +15,7 @@ from dpsplit.protocol import datagram_calls
 from dpsplit.protocol.datagram_calls import ReplyKind
 from dpsplit.protocol.datagrams import MAX_DATAGRAM_BYTES
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.messages import GET_CALL_KEY, Empty
 from dpsplit.protocol.method import Method
 from dpsplit.transport import datagram_client, datagram_server
 from dpsplit.transport.network import Network
@@ -143,15 +144,30 @@ async def test_reply_larger_than_its_request_is_not_sent(server, device):
     assert server.callers
 
 
-async def test_request_that_has_waited_in_the_buffer_is_dropped(server, device):
-    await call_echo(device, server.endpoint)
-    requests = [datagram_calls.build_key_request() for _ in range(2)]
+async def test_only_a_key_request_is_answered_after_waiting_in_the_buffer(server, device, call_keys):
+    old_call, _ = await record_call(device, server)
+    new_call, _ = await record_call(device, server)
+    call_keys[0].replies.clear()
+    key_request = datagram_calls.build_key_request()
     with connect_udp_socket(server.endpoint.host, server.endpoint.port) as udp_socket:
-        udp_socket.send(requests[0])
+        udp_socket.send(old_call)
+        udp_socket.send(key_request)
         time.sleep(datagram_server.MAX_QUEUE_TIME_S + 0.1)  # noqa: ASYNC251 (the server shares this event loop)
-        udp_socket.send(requests[1])
-        reply = await asyncio.get_running_loop().sock_recv(udp_socket, MAX_DATAGRAM_BYTES)
-    assert datagram_calls.read_reply_id(reply) == datagram_calls.read_request_id(requests[1])
+        udp_socket.send(new_call)
+        for request in key_request, new_call:
+            reply = await asyncio.get_running_loop().sock_recv(udp_socket, MAX_DATAGRAM_BYTES)
+            assert datagram_calls.read_reply_id(reply) == datagram_calls.read_request_id(request)
+
+
+async def test_probe_fetches_the_call_key_and_reaches_no_handler(server, device):
+    datagrams = []
+    async with relay_datagrams(server.endpoint, datagrams) as endpoint:
+        for _ in range(2):
+            await device.client.call_method(endpoint, GET_CALL_KEY, Empty(), timeout_s=TIMEOUT_S)
+        assert not server.callers and all(map(datagram_calls.is_key_request, datagrams[::2]))
+        datagrams.clear()
+        await call_echo(device, endpoint)
+    assert not any(map(datagram_calls.is_key_request, datagrams[::2]))
 
 
 async def test_altered_request_reaches_no_handler(server, device, call_keys):

@@ -2,7 +2,8 @@
 
 A search probes one edge after another by asking for its call key, which leaves no state on that edge. Probes overlap,
 so a silent edge delays the next by one interval. Only an edge that has answered is asked for a session, and one at a
-time, so a link or a site that returns gets one handshake per device. journal/edge-search.md has the measurements.
+time, so a link that returns gets one handshake per device, and slow edges slow the search down.
+journal/edge-search.md has the measurements.
 """
 
 import asyncio
@@ -23,10 +24,8 @@ from dpsplit.transport.rpc_client import ReplicaClient
 from dpsplit.transport.runtime import Runtime
 
 _PROBE_TIMEOUT_S = 2.5
-# A further probe cancels the oldest one. That bounds the retransmissions, of which each probe has one a second.
+# A further probe cancels the oldest one. That bounds the retransmissions, of which each probe has at most one a second.
 _MAX_PROBE_COUNT = 8
-# The next edge is asked for a session after this time, if the previous one has neither opened nor refused it.
-_ATTEMPT_INTERVAL_S = 1.5
 _HOME_PROBE_TIMEOUT_S = 0.5
 _LIST_TIMEOUT_S = 1.0
 # The mean time between a device's calls to the accountants for the list of edges. Devices grow with the edges, so a
@@ -81,7 +80,7 @@ class EdgeDirectory:
         """Run while no known edge answers, since all of them may have been replaced."""
         while True:
             await asyncio.sleep(_LIST_INTERVAL_S_PER_EDGE * len(self._list_edges()) * random.uniform(0.5, 1.5))
-            accountants = ReplicaClient(self._runtime.client, self._runtime.fleet.get_endpoints(Role.ACCOUNTANT))
+            accountants = ReplicaClient(self._runtime.client, self._runtime.fleet.primary_accountants)
             with contextlib.suppress(DpsplitError):
                 self._listings = await accountants.call_method(LIST_EDGES, Empty(), timeout_s=_LIST_TIMEOUT_S)
 
@@ -111,7 +110,6 @@ class EdgeSearch:
         self._tasks: set[asyncio.Task[Any]] = set()
         self._probes: dict[Endpoint, asyncio.Task[None]] = {}  # those without an answer, the oldest first
         self._attempt_lock = asyncio.Lock()
-        self._attempts: dict[Endpoint, asyncio.Task[None]] = {}
 
     async def run_passes(
         self, list_candidates: Callable[[], list[Endpoint]], *, intervals_s: Iterator[float], delays_s: Iterator[float]
@@ -122,7 +120,7 @@ class EdgeSearch:
             for delay_s in delays_s:
                 for edge in list_candidates():
                     async with self._attempt_lock:
-                        if edge in self._probes or edge in self._attempts:
+                        if edge in self._probes:
                             continue
                     if len(self._probes) == _MAX_PROBE_COUNT:
                         self._probes.pop(next(iter(self._probes))).cancel()
@@ -161,18 +159,13 @@ class EdgeSearch:
                 home_probe = self._start_task(self._probe_edge(home_edge))
                 await asyncio.wait([home_probe], timeout=_HOME_PROBE_TIMEOUT_S)
                 if home_probe.done() and home_probe.result():
-                    await self._start_attempt(home_edge)
-            await self._start_attempt(edge)
-
-    async def _start_attempt(self, edge: Endpoint) -> None:
-        if edge not in self._attempts:
-            self._attempts[edge] = self._start_task(self._attempt_session(edge))
-            await asyncio.wait([self._attempts[edge]], timeout=_ATTEMPT_INTERVAL_S)
+                    await self._attempt_session(home_edge)
+            await self._attempt_session(edge)
 
     async def _attempt_session(self, edge: Endpoint) -> None:
         start_session = await self._open_session(edge)
-        del self._attempts[edge]
         if start_session:
             for task in self._tasks:
                 task.cancel()
             start_session()
+            await asyncio.sleep(0)  # this task is cancelled too

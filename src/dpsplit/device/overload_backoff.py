@@ -4,7 +4,8 @@ import math
 
 from dpsplit.flat_objects import FlatObject, declare_fields
 
-_DECREASE_FACTOR = 0.7
+# A refusal costs the edge almost half as much as a frame, so each must hold the device back for long.
+_DECREASE_FACTOR = 0.5
 _MIN_FRACTION = 0.2
 # Refusals within this time count once, since one stall of the edge causes several.
 _DECREASE_INTERVAL_S = 0.25
@@ -12,12 +13,12 @@ _DECREASE_INTERVAL_S = 0.25
 _MAX_FRACTION = 1 / _DECREASE_FACTOR**2
 # Every frame is released again this long after the last refusal.
 MAX_RECOVERY_S = 1.25
-_INCREASE_PER_SQUARE_S = (1 - _MIN_FRACTION) / MAX_RECOVERY_S**2
+_INCREASE_PER_CUBIC_S = (1 - _MIN_FRACTION) / MAX_RECOVERY_S**3
 
 
 @declare_fields
 class OverloadBackoff(FlatObject):
-    """The fraction of frames that is admitted falls by a factor, and rises with the square of the time since.
+    """The fraction of frames that is admitted falls by a factor, and rises with the cube of the time since.
 
     It therefore stays near the edge's capacity during an overload, and still recovers soon after. It reads no frame.
     """
@@ -47,5 +48,5 @@ class OverloadBackoff(FlatObject):
         return whole_count > 0
 
     def _compute_fraction(self, time_s: float) -> float:
-        increase = _INCREASE_PER_SQUARE_S * (time_s - self._refused_at_s) ** 2
+        increase = _INCREASE_PER_CUBIC_S * (time_s - self._refused_at_s) ** 3
         return min(self._fraction_after_refusal + increase, _MAX_FRACTION)

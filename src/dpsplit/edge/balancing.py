@@ -4,6 +4,7 @@ The listings travel between edges through the accountants, at a rate that no num
 """
 
 import asyncio
+import collections
 import contextlib
 import logging
 import math
@@ -18,7 +19,7 @@ from dpsplit.common.tasks import run_concurrently, run_for_each, sleep_until_tic
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.edge.host_limit import HostLimit
 from dpsplit.edge.model_cache import ModelCache
-from dpsplit.edge.move_planner import LoadLimit, MovePlanner, WorkerLoad
+from dpsplit.edge.move_planner import LoadLimit, MovePlanner, MoveReason, WorkerLoad
 from dpsplit.edge.worker_pool import REPORT_INTERVAL_S, WorkerPool
 from dpsplit.edge.worker_state import WorkerState
 from dpsplit.protocol.edge_messages import ANNOUNCE_EDGE, LIST_EDGES, LISTING_LIFETIME_S, EdgeListing
@@ -36,6 +37,7 @@ _EXCESS_ANNOUNCEMENT_INTERVAL_S = 0.2
 _MAX_ANNOUNCEMENT_RATE = 200
 _PLAN_DELAY_S = 0.03  # from the request for the workers' reports, which the plan then uses
 _POLL_INTERVAL_S = 0.5
+_LOG_INTERVAL_S = 10.0
 # How long a stopping edge waits for its devices to leave, without and with spare capacity elsewhere.
 _MIN_HANDOVER_S = 1.0
 _MAX_HANDOVER_S = 5.0
@@ -56,13 +58,17 @@ class Balancer:
         self._peers: dict[str, tuple[float, EdgeListing]] = {}  # by name, with the time of the announcement
         self._load_limit = LoadLimit()
         self._host_limit = HostLimit()
+        self.planner = MovePlanner()
         self._is_stopping = False
         self.handlers: Handlers = {LIST_EDGES: self._list_edges}
 
     async def run_forever(self) -> None:
         accountants = self._runtime.fleet.primary_accountants
         await run_concurrently(
-            self._move_devices(), self._follow_peer_versions(), run_for_each(accountants, self._announce_edge)
+            self._move_devices(),
+            self._log_moves(),
+            self._follow_peer_versions(),
+            run_for_each(accountants, self._announce_edge),
         )
 
     def is_outdated(self) -> bool:
@@ -107,16 +113,23 @@ class Balancer:
             if now_s < announced_at_s + max_age_s
         ]
 
-    def _get_signed_spare_rates(self, workers: list[WorkerState]) -> list[float]:
-        """All of an outdated edge's load is an excess. The workers share an excess of the host by their load."""
-        if self.is_outdated():
-            return [-worker.report.frame_rate for worker in workers]
+    def _find_spare_rates(self, workers: list[WorkerState]) -> list[tuple[float, MoveReason]]:
+        """Return each worker's spare frames/s, and the reason in case that is negative.
+
+        All of an outdated edge's load is an excess. The workers share an excess of the host by their load.
+        """
         reports = [worker.report for worker in workers]
+        if self.is_outdated():
+            return [(-report.frame_rate, MoveReason.OUTDATED_MODEL) for report in reports]
         frame_rate = sum(report.frame_rate for report in reports)
         host_rate = self._host_limit.compute_spare_frame_rate(frame_rate, time.monotonic())
-        if host_rate < 0:
-            return [min(report.spare_frame_rate, host_rate * report.frame_rate / frame_rate) for report in reports]
-        return [report.spare_frame_rate for report in reports]
+        rates = []
+        for report in reports:
+            if host_rate < 0 and host_rate * report.frame_rate / frame_rate < report.spare_frame_rate:
+                rates.append((host_rate * report.frame_rate / frame_rate, MoveReason.HOST_LIMIT))
+            else:
+                rates.append((report.spare_frame_rate, MoveReason.SLOW_WORKER if report.slowness else MoveReason.LOAD))
+        return rates
 
     def _build_listing(self) -> EdgeListing:
         endpoint = self._runtime.endpoint
@@ -133,9 +146,10 @@ class Balancer:
             latest_version=self._models.latest_version,
             frame_rate=round(sum(report.frame_rate for report in reports)),
             max_frame_rate=round(sum(report.max_frame_rate for report in reports)),
-            excess_frame_rate=math.ceil(sum(max(0.0, -rate) for rate in self._get_signed_spare_rates(workers))),
+            excess_frame_rate=math.ceil(sum(max(0.0, -rate) for rate, _ in self._find_spare_rates(workers))),
             late_percent=late_percent_sum // statement_count if statement_count >= _MIN_STATEMENT_COUNT else 0,
             mean_late_percent=mean_late_percent if statement_count >= _MIN_MEAN_STATEMENT_COUNT else 0.0,
+            guest_count=sum(report.other_district_session_count for report in reports),
         )
 
     async def _announce_edge(self, accountant: Endpoint) -> None:
@@ -179,13 +193,23 @@ class Balancer:
                         _logger.warning("cannot load the serving model from another edge: %s", error)
                     previous_error = str(error)
 
+    async def _log_moves(self) -> None:
+        while True:
+            earlier_counts = collections.Counter(self.planner.request_counts)
+            await sleep_until_tick(_LOG_INTERVAL_S)
+            if counts := collections.Counter(self.planner.request_counts) - earlier_counts:
+                _logger.info("devices asked to move in the last %g s, by reason: %s", _LOG_INTERVAL_S, dict(counts))
+
     async def _move_devices(self) -> None:
-        planner = MovePlanner()
+        planner = self.planner
         while True:
             await sleep_until_tick(REPORT_INTERVAL_S)
             await asyncio.sleep(_PLAN_DELAY_S)
             workers = self._pool.list_serving_workers()
-            loads = list(map(_describe_load, workers, self._get_signed_spare_rates(workers)))
+            loads = [
+                _describe_load(worker, *rate)
+                for worker, rate in zip(workers, self._find_spare_rates(workers), strict=True)
+            ]
             own = self._build_listing()
             peers = self._list_peers(_MAX_OFFER_AGE_S)
             self._load_limit.observe_listings(own, peers, time.monotonic())
@@ -194,7 +218,7 @@ class Balancer:
                 worker.client.send_command(command)
 
 
-def _describe_load(worker: WorkerState, spare_frame_rate: float) -> WorkerLoad:
+def _describe_load(worker: WorkerState, spare_frame_rate: float, excess_reason: MoveReason) -> WorkerLoad:
     standby_ids = worker.standby_session_ids
     placements = {session_id: item for session_id, item in worker.placements.items() if session_id not in standby_ids}
-    return WorkerLoad(spare_frame_rate, placements)
+    return WorkerLoad(spare_frame_rate, placements, excess_reason)

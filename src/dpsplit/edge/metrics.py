@@ -52,6 +52,7 @@ class EdgeCollector(Collector):
         for name, description, label, counts in (
             ("releases", "Releases by the reply's status", "status", status.release_counts),
             ("opened_sessions", "Sessions by their device's reason", "reason", status.opened_session_counts),
+            ("move_requests", "Devices that the edge has asked to move", "reason", status.move_request_counts),
             ("frames", "Frames on time, and local ones by their reason", "outcome", status.outcome_counts),
         ):
             family = CounterMetricFamily(f"dpsplit_edge_{name}", description, labels=[label])

@@ -5,18 +5,21 @@ plans fit together without an agreement. A device moves for one of two reasons:
 
 - Its worker has an excess. Devices of other districts leave first. Moves that are under way count against the excess,
   so an edge sheds that much and no more.
-- Its home edge has spare capacity again, and has had no excess for some time. The device itself never asks that edge.
+- Its home edge has spare capacity again, and is stable. The device itself never asks that edge.
+
+An edge is unstable after an excess or repeated outages. It is then offered only if no stable edge has spare capacity.
 
 A request is only an offer: the device probes the other edge first. journal/sessions-and-moves.md has the measurements.
 """
 
 import collections
 import dataclasses
+import enum
 import itertools
 import math
 import random
 import statistics
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from dpsplit.edge.worker_messages import SetAdvertisement
@@ -32,10 +35,14 @@ _MEASUREMENT_DELAY_S = 0.35
 # A device is asked to return to its home edge at most this often, and not earlier after its arrival. That
 # exceeds the time for which it refuses an edge that has failed it once.
 RETURN_INTERVAL_S = 20.0
-# No device returns to an edge within this time of an excess there. A shared host's capacity varies by more than the
-# margin between spare capacity and an excess, so the same devices would move back and forth.
+# An edge is unstable for this time after an excess, and after its second outage. A shared host's capacity varies by
+# more than the margin between spare capacity and an excess, so the same devices would move back and forth.
 RETURN_DELAY_S = 120.0
-_MIN_DELAYING_EXCESS_RATE = 1000  # frames/s; the few devices of a smaller excess return without that delay
+# The time doubles with each incident that starts within `_INCIDENT_MEMORY_S` of its end.
+_MAX_RETURN_DELAY_S = 960.0
+_INCIDENT_MEMORY_S = 300.0
+_MIN_INCIDENT_INTERVAL_S = 10.0  # incidents that are closer together count as one
+_MIN_DELAYING_EXCESS_RATE = 1000  # frames/s; a smaller excess is no incident
 # Devices return at this fraction of their home edge's capacity per `_LISTING_DELAY_S`.
 _MAX_RETURN_FRACTION = 0.2
 # The length of the table from which a worker's sessions take their offers.
@@ -54,6 +61,16 @@ _MAX_LAG_RECOVERY_S = 4800.0
 _MIN_LAG_INTERVAL_S = 10.0
 
 
+class MoveReason(enum.StrEnum):
+    """Why an edge asks a device to move."""
+
+    LOAD = "load"  # the worker's utilization is above its target, or it refuses releases
+    SLOW_WORKER = "slow_worker"  # it stalls repeatedly, or misses deadlines
+    HOST_LIMIT = "host_limit"  # the edge's devices are later than other edges'
+    OUTDATED_MODEL = "outdated_model"
+    RETURN = "return"
+
+
 @dataclasses.dataclass(slots=True)
 class Placement:
     """A session on a worker."""
@@ -68,6 +85,7 @@ class Placement:
 class WorkerLoad(NamedTuple):
     spare_frame_rate: float  # negative if the worker has an excess
     placements: Mapping[int, Placement]  # of the primary sessions, by identifier
+    excess_reason: MoveReason = MoveReason.LOAD
 
 
 class _Move(NamedTuple):
@@ -76,9 +94,25 @@ class _Move(NamedTuple):
     fps: float
 
 
-def _draw_edges(available_rates: Mapping[str, float]) -> Iterator[str]:
-    """Yield edges in proportion to their rates, which the caller may lower meanwhile, until no rate is positive."""
-    while rates := {name: rate for name, rate in available_rates.items() if rate > 0}:
+@dataclasses.dataclass(slots=True)
+class _Stability:
+    """What an edge remembers of another one's incidents."""
+
+    incident_at_s: float = -math.inf
+    delay_s: float = 0.0
+
+    def record_incident(self, now_s: float, *, min_delay_s: float) -> None:
+        if now_s >= self.incident_at_s + self.delay_s + _INCIDENT_MEMORY_S:
+            self.delay_s = 0.0
+        elif now_s >= self.incident_at_s + _MIN_INCIDENT_INTERVAL_S:
+            self.delay_s = min(max(2 * self.delay_s, RETURN_DELAY_S), _MAX_RETURN_DELAY_S)
+        self.delay_s = max(self.delay_s, min_delay_s)
+        self.incident_at_s = now_s
+
+
+def _draw_edges(available_rates: Mapping[str, float], names: Collection[str]) -> Iterator[str]:
+    """Yield `names` in proportion to their rates, which the caller may lower meanwhile, until no rate is positive."""
+    while rates := {name: available_rates[name] for name in names if available_rates[name] > 0}:
         for name in random.choices(list(rates), list(rates.values()), k=len(rates)):
             if available_rates[name] > 0:
                 yield name
@@ -123,7 +157,8 @@ class MovePlanner:
         self._offered_keys: list[int] = []
         self._offered_names: set[str] = set()
         self._offers_drawn_at_s = -math.inf
-        self._excess_times_s: dict[str, float] = {}  # by peer: when it last listed an excess
+        self._stabilities: dict[str, _Stability] = {}  # by peer
+        self.request_counts = dict.fromkeys(map(str, MoveReason), 0)
         self._spare_since_s: dict[str, float] = {}  # by peer: since when it has had spare capacity during this excess
 
     def plan_moves(
@@ -131,6 +166,7 @@ class MovePlanner:
     ) -> list[SetAdvertisement]:
         """Return one command for each of `workers`. `peers` are the other running edges."""
         edges = [own, *peers]
+        stable_peers = self._select_stable_peers(peers, now_s)
         total_excess_rate = sum(edge.excess_frame_rate for edge in edges)
         share = own.excess_frame_rate / total_excess_rate if total_excess_rate else 1.0
         available_rates = {name: share * rate for name, rate in self._confirm_spare_rates(own, peers, now_s).items()}
@@ -141,14 +177,11 @@ class MovePlanner:
             available_rates[move.target_edge] = available_rates.get(move.target_edge, 0) - move.fps
         for worker in workers:
             if worker.spare_frame_rate < 0:
-                self._shed_excess(worker, own.name, available_rates, now_s)
-        for peer in peers:
-            if peer.excess_frame_rate >= _MIN_DELAYING_EXCESS_RATE:
-                self._excess_times_s[peer.name] = now_s
+                self._shed_excess(worker, own.name, [peer.name for peer in stable_peers], available_rates, now_s)
         if now_s >= self._returns_planned_at_s + _LISTING_DELAY_S:
             self._returns_planned_at_s = now_s
-            self._return_devices(workers, peers, available_rates, now_s)
-        self._update_offers(peers, now_s)
+            self._return_devices(workers, edges, stable_peers, available_rates, now_s)
+        self._update_offers(stable_peers if any(peer.spare_frame_rate for peer in stable_peers) else peers, now_s)
         utilization = sum(edge.frame_rate for edge in edges) / max(1, sum(edge.max_frame_rate for edge in edges))
         return [
             SetAdvertisement(
@@ -164,6 +197,21 @@ class MovePlanner:
             for worker in workers
         ]
 
+    def _select_stable_peers(self, peers: Sequence[EdgeListing], now_s: float) -> list[EdgeListing]:
+        """Without any listing, the outage is the accountants'."""
+        for name in self._stabilities.keys() - {peer.name for peer in peers} if peers else ():
+            self._stabilities[name].record_incident(now_s, min_delay_s=0)
+        stable_peers = []
+        for peer in peers:
+            if peer.name not in self._stabilities:
+                self._stabilities[peer.name] = _Stability()
+            stability = self._stabilities[peer.name]
+            if peer.excess_frame_rate >= _MIN_DELAYING_EXCESS_RATE:
+                stability.record_incident(now_s, min_delay_s=RETURN_DELAY_S)
+            if now_s >= stability.incident_at_s + stability.delay_s:
+                stable_peers.append(peer)
+        return stable_peers
+
     def _confirm_spare_rates(self, own: EdgeListing, peers: Sequence[EdgeListing], now_s: float) -> dict[str, float]:
         """Edges notice the start and the end of a common overload at different times, which must move no device."""
         rates = {peer.name: float(peer.spare_frame_rate) for peer in peers}
@@ -175,7 +223,14 @@ class MovePlanner:
                 rates[peer.name] = 0
         return rates
 
-    def _shed_excess(self, worker: WorkerLoad, own_name: str, available_rates: dict[str, float], now_s: float) -> None:
+    def _shed_excess(
+        self,
+        worker: WorkerLoad,
+        own_name: str,
+        stable_names: list[str],
+        available_rates: dict[str, float],
+        now_s: float,
+    ) -> None:
         excess_rate = -worker.spare_frame_rate
         candidates = []
         for placement in worker.placements.values():
@@ -185,38 +240,47 @@ class MovePlanner:
                 candidates.append(placement)
         random.shuffle(candidates)
         candidates.sort(key=lambda item: (max(item.asked_at_s, now_s - RETURN_INTERVAL_S), item.home_edge == own_name))
-        drawn_edges = _draw_edges(available_rates)
+        drawn_edges = itertools.chain(
+            _draw_edges(available_rates, stable_names), _draw_edges(available_rates, available_rates)
+        )
         for placement in candidates:
             preferred_edges = (name for name in (placement.home_edge, own_name) if available_rates.get(name, 0) > 0)
             target_edge = next(itertools.chain(preferred_edges, drawn_edges), None)
             if excess_rate <= 0 or target_edge is None:
                 return
-            self._request_move(placement, target_edge, now_s)
+            self._request_move(placement, target_edge, worker.excess_reason, now_s)
             available_rates[target_edge] -= placement.fps
             excess_rate -= placement.fps
 
     def _return_devices(
         self,
         workers: Sequence[WorkerLoad],
-        peers: Sequence[EdgeListing],
+        edges: Sequence[EdgeListing],
+        stable_peers: Sequence[EdgeListing],
         available_rates: dict[str, float],
         now_s: float,
     ) -> None:
-        """Every other edge may hold devices of a district, so each takes an equal share of its spare capacity."""
+        """Every other edge may hold devices of a district, so each takes an equal share of its home's spare capacity.
+
+        It takes more if its guests from that district are a larger share of all edges' guests.
+        """
+        homes = {peer.name: peer for peer in stable_peers}
+        guests = [item for worker in workers for item in worker.placements.values() if item.home_edge in homes]
+        total_guest_count = max(len(guests), sum(edge.guest_count for edge in edges))
         return_rates = {
-            peer.name: min(available_rates[peer.name], _MAX_RETURN_FRACTION * peer.max_frame_rate) / len(peers)
-            for peer in peers
-            if now_s >= self._excess_times_s.get(peer.name, -math.inf) + RETURN_DELAY_S
+            name: min(available_rates[name], _MAX_RETURN_FRACTION * homes[name].max_frame_rate)
+            * max(1 / (len(edges) - 1), guest_count / total_guest_count)
+            for name, guest_count in collections.Counter(item.home_edge for item in guests).items()
         }
-        guests = [item for worker in workers for item in worker.placements.values() if item.home_edge in return_rates]
         for placement in sorted(guests, key=lambda item: item.asked_at_s):
             is_due = now_s >= max(placement.arrived_at_s, placement.asked_at_s) + RETURN_INTERVAL_S
             if is_due and return_rates[placement.home_edge] > 0:
                 if return_rates[placement.home_edge] >= random.random() * placement.fps:  # unbiased rounding
-                    self._request_move(placement, placement.home_edge, now_s)
+                    self._request_move(placement, placement.home_edge, MoveReason.RETURN, now_s)
                 return_rates[placement.home_edge] -= placement.fps
 
-    def _request_move(self, placement: Placement, target_edge: str, now_s: float) -> None:
+    def _request_move(self, placement: Placement, target_edge: str, reason: MoveReason, now_s: float) -> None:
+        self.request_counts[reason] += 1
         placement.asked_at_s = now_s
         placement.target_edge = target_edge
         self._recent_moves.append(_Move(now_s, target_edge, placement.fps))

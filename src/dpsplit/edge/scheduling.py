@@ -25,6 +25,8 @@ from dpsplit.tracking.compilation import Array, Record
 # Refusals after the deadline per pass, in chunk sizes, since sending a whole burst's would delay timely releases.
 _LATE_REFUSAL_FACTOR = 2
 _BUSY_LATE_REFUSAL_FACTOR = 0.25  # if those have filled the chunk
+# Each pass also scans the queue, so a saturated worker refuses at least this fraction of it. A long one cannot stand.
+_MIN_REFUSED_QUEUE_FRACTION = 1 / 16
 # A backlog of up to this many releases is short. Jitter or a pause of the worker causes it, and not a stalled link.
 _MAX_SHORT_BACKLOG_COUNT = 3
 
@@ -210,5 +212,6 @@ def select_chunk(arrays: SchedulerArrays, limits: Limits, now_s: float) -> float
     if not limits.has_unread_requests:
         _take_backlogs(arrays, max_chunk_size, now_s)
     is_refusing = limits.is_saturated and (counts.chunk_size == max_chunk_size or limits.has_unread_requests)
-    _refuse_late_releases(arrays, is_refusing, refusal_factor * max_chunk_size, now_s)
+    min_late_count = limits.is_saturated * _MIN_REFUSED_QUEUE_FRACTION * counts.entry_count
+    _refuse_late_releases(arrays, is_refusing, max(refusal_factor * max_chunk_size, min_late_count), now_s)
     return longest_wait_s

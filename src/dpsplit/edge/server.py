@@ -190,6 +190,7 @@ class _Edge:
             dropped_reply_count=statistics.dropped_reply_count,
             problems=self._list_problems(),
             opened_session_counts=self._opened_session_counts,
+            move_request_counts=self._balancer.planner.request_counts,
             outcome_counts={outcome.name.lower(): int(statistics.outcome_counts[outcome]) for outcome in Outcome},
             timeliness=statistics.summarize_outcomes(reports),
             small_network_count=sum(report.small_network_count for report in reports),

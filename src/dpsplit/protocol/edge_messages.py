@@ -35,6 +35,7 @@ class EdgeStatus(Struct, frozen=True):
     dropped_reply_count: int = 0  # which the kernel refused: a full socket buffer, or no route
     problems: list[Problem] = []
     opened_session_counts: dict[str, int] = {}  # by the `SessionReason` that the device has stated
+    move_request_counts: dict[str, int] = {}  # by `MoveReason`
     outcome_counts: dict[str, int] = {}  # of frames, by the lower-case name of their `Outcome`
     timeliness: Timeliness | None = None  # None without recent frames
     small_network_count: int = 0  # of the devices that offload
@@ -53,6 +54,7 @@ class EdgeListing(Struct, frozen=True, array_like=True):
     excess_frame_rate: Count = 0  # the load that it needs to shed
     late_percent: Count = 0  # the median of what its devices state
     mean_late_percent: Annotated[float, Meta(ge=0, le=255)] = 0.0  # the same as a mean, or 0 with few devices
+    guest_count: Count = 0  # its devices whose home is another edge
     age_ms: Count = 0  # since the announcement; the accountant sets it
 
 

@@ -2,6 +2,7 @@
 
 Overload costs no throughput: a request that has waited too long in the socket's buffer is dropped before any
 cryptography, one whose caller has stopped waiting reaches no handler, and a retransmission is answered from memory.
+A request for the call key is always answered, so that callers can tell an overloaded server from a dead one.
 """
 
 import asyncio
@@ -10,7 +11,7 @@ import socket
 import struct
 import time
 from collections.abc import Awaitable, Callable
-from typing import Any
+from typing import Any, cast
 
 import prometheus_client
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
@@ -31,8 +32,9 @@ MAX_RUNNING_COUNT = 512
 MAX_RUNNING_COUNT_PER_KEY = 8
 # The kernel doubles this, and then holds about 1,800 requests, which take under a second to answer.
 RECEIVE_BUFFER_BYTES = 2**21
-# Other tasks run after this many datagrams.
+# Other tasks run after this many calls.
 _MAX_READ_COUNT = 64
+_MAX_SKIPPED_COUNT = 2048  # consecutive ones that start no call
 # Under overload every request waits about this long, so a caller's two exchanges and a commit fit into its timeout.
 MAX_QUEUE_TIME_S = 0.5
 # A signature serves every device that asks within this time, which shortens their deadlines by as much.
@@ -121,11 +123,28 @@ class DatagramServer:
             for _ in range(_MAX_READ_COUNT):
                 await self._free_slots.acquire()
                 try:
-                    request, packet_info, address = _receive_recent_request(udp_socket)
+                    request, packet_info, address = self._receive_recent_call(udp_socket)
                 except BlockingIOError:
                     self._free_slots.release()
                     break
                 task_group.create_task(self._answer_request(udp_socket, request, packet_info, address))
+
+    def _receive_recent_call(self, udp_socket: socket.socket) -> tuple[bytes, list[tuple[int, int, bytes]], Any]:
+        """Return the first new call within `MAX_QUEUE_TIME_S`, its packet information and its source.
+
+        Answer the datagrams before it that need no cryptography. Raise BlockingIOError if there is no such call among
+        the next `_MAX_SKIPPED_COUNT`. The kernel stamps with the wall clock, so a step drops the calls then queued.
+        """
+        for _ in range(_MAX_SKIPPED_COUNT):
+            request, ancillary_data, _, address = udp_socket.recvmsg(MAX_DATAGRAM_BYTES + 1, _ANCILLARY_BYTES)
+            (_, _, timestamp), *packet_info = ancillary_data  # the socket's own level precedes that of IP
+            seconds, nanoseconds = _TIMESPEC_STRUCT.unpack(timestamp)
+            reply = self._find_reply(request)
+            if reply is not None:
+                self._send_reply(udp_socket, reply, packet_info, address)
+            elif time.time() - seconds - nanoseconds / 1e9 <= MAX_QUEUE_TIME_S:
+                return request, packet_info, address
+        raise BlockingIOError
 
     async def _answer_request(
         self, udp_socket: socket.socket, request: bytes, packet_info: list[tuple[int, int, bytes]], address: Any
@@ -134,7 +153,12 @@ class DatagramServer:
             reply = await self._build_reply(request)
         finally:
             self._free_slots.release()
-        if len(reply) > len(request):
+        self._send_reply(udp_socket, reply, packet_info, address)
+
+    def _send_reply(
+        self, udp_socket: socket.socket, reply: bytes, packet_info: list[tuple[int, int, bytes]], address: Any
+    ) -> None:
+        if len(reply) > MAX_DATAGRAM_BYTES:  # the size of every request that gets a reply
             self._dropped_reply_counter.inc()
         elif reply:
             try:
@@ -142,8 +166,8 @@ class DatagramServer:
             except OSError:  # a full buffer, or no route
                 self._dropped_reply_counter.inc()
 
-    async def _build_reply(self, request: bytes) -> bytes:
-        """Return no bytes if `request` gets no reply."""
+    def _find_reply(self, request: bytes) -> bytes | None:
+        """Return None for a new call, and no bytes if `request` gets no reply."""
         request_id = datagram_calls.read_request_id(request)
         if request_id is None:
             return b""
@@ -152,6 +176,14 @@ class DatagramServer:
             return key.replies[request_id][1]
         if datagram_calls.is_key_request(request):
             return datagram_calls.build_key_reply(request_id, key.get_signed_key())
+        return None
+
+    async def _build_reply(self, request: bytes) -> bytes:
+        reply = self._find_reply(request)  # a copy of it may have been read just before
+        if reply is not None:
+            return reply
+        key = self._key
+        request_id = cast(bytes, datagram_calls.read_request_id(request))
         try:
             opened = datagram_calls.open_request(key.private_key, request)
         except datagram_calls.REJECTION_ERRORS:
@@ -181,19 +213,6 @@ class DatagramServer:
             self._running_counts[key_digest] -= 1
             if not self._running_counts[key_digest]:
                 del self._running_counts[key_digest]
-
-
-def _receive_recent_request(udp_socket: socket.socket) -> tuple[bytes, list[tuple[int, int, bytes]], Any]:
-    """Return the first datagram within `MAX_QUEUE_TIME_S`, its packet information and its source.
-
-    Raise BlockingIOError if there is none. The kernel stamps with the wall clock, so a step drops those then queued.
-    """
-    while True:
-        request, ancillary_data, _, address = udp_socket.recvmsg(MAX_DATAGRAM_BYTES + 1, _ANCILLARY_BYTES)
-        (_, _, timestamp), *packet_info = ancillary_data  # the socket's own level precedes that of IP
-        seconds, nanoseconds = _TIMESPEC_STRUCT.unpack(timestamp)
-        if time.time() - seconds - nanoseconds / 1e9 <= MAX_QUEUE_TIME_S:
-            return request, packet_info, address
 
 
 def _clear_interface(level: int, kind: int, packet_info: bytes) -> tuple[int, int, bytes]:
