@@ -7,6 +7,7 @@ import argparse
 import asyncio
 import json
 import math
+import re
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -19,7 +20,6 @@ from dpsplit.monitoring.cameras import fetch_cameras
 from dpsplit.protocol.control_room_messages import CamerasRequest, CameraStatus
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation.fleet import Fleet
-from dpsplit.simulation.host_state import HostState
 from dpsplit.simulation.layout import Layout
 from dpsplit.simulation.scenario import load_scenario
 from dpsplit.transport.runtime import Runtime
@@ -99,6 +99,11 @@ async def change_groups(directory: Path, device_ids: list[str], moved_ids: set[s
     return {"steps": operator.steps, "comparison": comparison.splitlines()}
 
 
+def read_run_time_s(log_path: Path) -> int:
+    """Return the time of the simulation's latest line of progress."""
+    return max(map(int, re.findall(r"^ *(\d+) s ", log_path.read_text(), re.MULTILINE)), default=0)
+
+
 async def run_benchmark(options: argparse.Namespace) -> dict[str, Any]:
     layout = Layout(options.output_dir / "run")
     fleet = {"device_count": options.cameras, "precomputed_fraction": 1 - 2 / options.cameras, "fps": options.fps}
@@ -109,15 +114,16 @@ async def run_benchmark(options: argparse.Namespace) -> dict[str, Any]:
     devices = [device for process in Fleet(load_scenario(scenario_path)).processes for device in process.devices]
     moved_ids = set(sorted(device.device_id for device in devices if device.district == 0)[: options.moved])
     assert len(moved_ids) == options.moved, f"the first district has only {len(moved_ids)} cameras"
-    with (options.output_dir / "simulate.log").open("w") as log:
+    log_path = options.output_dir / "simulate.log"
+    with log_path.open("w") as log:
         arguments = "simulate", scenario_path, "--output-dir", layout.output_directory
         process = await asyncio.create_subprocess_exec(*COMMAND, *arguments, stdout=log, stderr=log)
     try:
-        while not time.monotonic() > HostState.read_file(layout.state_path).start_monotonic_s + options.start_s:
-            assert process.returncode is None, f"the simulation has ended; see {log.name}"
+        while read_run_time_s(log_path) < options.start_s:
+            assert process.returncode is None, f"the simulation has ended; see {log_path}"
             await asyncio.sleep(_POLL_INTERVAL_S)
         result = await change_groups(layout.deployment_directory, [item.device_id for item in devices], moved_ids)
-        result["finished_at_s"] = round(time.monotonic() - HostState.read_file(layout.state_path).start_monotonic_s)
+        result["finished_at_s"] = read_run_time_s(log_path)
         await process.wait()
     finally:
         if process.returncode is None:

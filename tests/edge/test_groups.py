@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import itertools
 
 import pytest
 
 from dpsplit.detector.model import load_packaged_model
+from dpsplit.device import account_link
 from dpsplit.device.frames import Reason
 from dpsplit.protocol.datagrams import compute_edge_key, get_digest_prefix
 from dpsplit.protocol.identity import Role
@@ -41,7 +43,13 @@ async def detect_until_stopped(device):
     await device.detect_until(lambda result: result.reason == Reason.OFFLOADING_STOPPED)
 
 
-async def test_pause_stops_the_releases_and_outlasts_a_restart(cluster):
+async def test_pause_stops_the_releases_and_outlasts_a_restart(cluster, monkeypatch):
+    def set_grant_poll_interval(interval_s):
+        def generate_delays(*, max_delay_s):
+            return itertools.repeat(interval_s if max_delay_s == account_link._MAX_RETRY_DELAY_S else 0.1)
+
+        monkeypatch.setattr(account_link, "generate_backoff_delays", generate_delays)
+
     async with run_device(cluster, "other") as other:
         async with run_device(cluster, "member") as member:
             await member.detect_until_offloaded()
@@ -51,11 +59,14 @@ async def test_pause_stops_the_releases_and_outlasts_a_restart(cluster):
             for _ in range(10):
                 await asyncio.gather(other.detect_until_offloaded(), member.detect_frame())
             assert not member.network.transmissions
+        set_grant_poll_interval(3600)  # only the edge's reply can end this wait
         spend = (await cluster.read_account("member")).feature_spend
         async with run_device(cluster, "member") as member:
             await detect_until_stopped(member)
             assert not member.network.transmissions
             assert (await cluster.read_account("member")).feature_spend == spend
+            await asyncio.sleep(2 * account_link._RESUME_POLL_INTERVAL_S)
+            set_grant_poll_interval(0.1)
             await remove_rule(cluster.deployment, "pause", "depot=south")
             await member.detect_until_offloaded()
 

@@ -47,6 +47,7 @@ _MAX_RENEWAL_ADVANCE_FRACTION = 0.25
 _MAX_RENEWAL_INTERVAL_S, _RENEWAL_LEASE_FRACTION = 300.0, 0.4
 _SUSPENSION_POLL_INTERVAL_S = 5.0
 _UNSENT_POLL_INTERVAL_S = 0.02
+_RESUME_POLL_INTERVAL_S = 1.0
 # Once every accountant has failed, a device waits for this share of the time that its grant still lasts.
 _RETRY_SLACK_FRACTION = 1 / 3
 _MAX_BACKOFF_DELAY_S = 4.0
@@ -84,7 +85,10 @@ class AccountLink:
         *,
         handle_input: Callable[[transitions.Input], None],
         on_stricter_settings: Callable[[PrivacySettings], None],
+        is_stopped: Callable[[], bool] = lambda: False,
     ) -> None:
+        """`is_stopped` returns whether the device's edge answers that offloading is stopped or paused."""
+        self._is_stopped = is_stopped
         self._runtime = runtime
         self._camera, self._privacy = camera, runtime.configuration.privacy
         self._on_stricter_settings = on_stricter_settings
@@ -246,10 +250,18 @@ class AccountLink:
             elif not budget.needs_frame_limit:
                 # The budget is spent or offloading is stopped. Only an operator changes either, so poll slowly.
                 delay_s = next(delays_s) if budget.unreserved_budget else _MAX_RETRY_DELAY_S
-                await asyncio.sleep(min(delay_s, 1) if self._source_id else delay_s * random.uniform(0.75, 1))
+                delay_s = min(delay_s, 1) if self._source_id else delay_s * random.uniform(0.75, 1)
+                if await wait_with_timeout(self._wait_for_resume(), delay_s):
+                    delays_s = generate_backoff_delays(max_delay_s=_MAX_RETRY_DELAY_S)
             if not budget.needs_reservation:
                 self._is_low.clear()
                 await self._wait_for_renewal(min_lease_s=lease_s - interval_s)
+
+    async def _wait_for_resume(self) -> None:
+        """Return once the edge has ended a stop. A run that has started during it has no grant to spend."""
+        for is_stopped in (False, True):
+            while self._is_stopped() == is_stopped:  # noqa: ASYNC110 (the state machine has no events to wait for)
+                await asyncio.sleep(_RESUME_POLL_INTERVAL_S)
 
     def _compute_lease_s(self) -> int:
         """A young run has a short lease, so that a crash loop delays another board no longer than that."""

@@ -116,6 +116,7 @@ class Driver:
             self.machine.budget,
             handle_input=self._handle_account_input,
             on_stricter_settings=self._apply_settings,
+            is_stopped=lambda: self.machine.sessions.is_stopped,
         )
         self.models = ModelUpdater(
             runtime,
