@@ -8,12 +8,11 @@ import asyncio
 import json
 import math
 import re
+import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
-
-import tomli_w
 
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.monitoring.cameras import fetch_cameras
@@ -24,6 +23,7 @@ from dpsplit.simulation.layout import Layout
 from dpsplit.simulation.scenario import load_scenario
 from dpsplit.transport.runtime import Runtime
 
+import tomli_w
 import uvloop
 from tests.support.approval import build_trained_model
 from tests.support.command import COMMAND, run_command_async
@@ -61,6 +61,7 @@ class Operator:
             step["camera_count"] = count
             await asyncio.sleep(_POLL_INTERVAL_S)
         self.steps[name] = step
+        print(name, step, file=sys.stderr)
 
 
 async def change_groups(directory: Path, device_ids: list[str], moved_ids: set[str]) -> dict[str, Any]:
@@ -140,7 +141,7 @@ def main() -> None:
     parser.add_argument("--moved", type=int, default=1000)
     parser.add_argument("--fps", type=float, default=15)
     parser.add_argument("--start-s", type=float, default=65, help="A full minute before gives `compare` a baseline.")
-    parser.add_argument("--duration-s", type=float, default=300)
+    parser.add_argument("--duration-s", type=float, default=420)
     parser.add_argument("--json", action="store_true")
     options = parser.parse_args()
     print(json.dumps(uvloop.run(run_benchmark(options)), indent=None if options.json else 1))

@@ -1,6 +1,7 @@
 """Which cameras get a group's version, under which number, and what the approver signs meanwhile."""
 
 import collections
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -10,6 +11,7 @@ from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.launcher.roles import load_entry_point
 from dpsplit.protocol.identity import Role
+from dpsplit.protocol.messages import ServingVersion
 from tests.support.accountant import enroll_devices, open_operator
 from tests.support.approval import build_trained_model
 from tests.support.backups import create_backup, replace_store
@@ -58,7 +60,7 @@ async def list_devices_by_version(deployment):
 
 
 async def test_share_only_grows_and_its_cameras_stay_when_labels_change(fleet):
-    assert await set_version(fleet, "depot=north", model=TRAINED, percent=1) == 0
+    await set_version(fleet, "depot=north", model=TRAINED, percent=1)
     first_ids = (await list_devices_by_version(fleet))[2]
     assert [LABELS[device_id] for device_id in first_ids] == [{"depot": "north"}]
     await set_version(fleet, "depot=north", model=TRAINED, percent=7, key_name="absent")
@@ -82,15 +84,36 @@ async def test_camera_keeps_the_version_of_its_first_group(fleet):
         await set_version(fleet, "route=1", version=2)
 
 
-async def test_earlier_weights_get_a_later_number_once(fleet):
+async def test_earlier_weights_get_a_later_number_once(fleet, monkeypatch):
     await serve_model(fleet, TRAINED)
     with pytest.raises(InvalidInputError, match="needs the approval key"):
         await set_version(fleet, "depot=north", version=1, key_name="absent")
-    for _ in range(2):  # the second call stands for the repeat of an interrupted command
-        assert await set_version(fleet, "depot=north", version=1) == 2
-        statement = await build_registry(fleet).get_version()
-        assert (statement.version, statement.digest) == (3, load_packaged_model().digest)
+    with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+        patch.setattr(Approver, "renew_serving_model", AsyncMock(side_effect=InterruptedError))
+        await set_version(fleet, "depot=north", version=1)
+    registry = build_registry(fleet)
+    for _ in range(2):
+        await set_version(fleet, "depot=north", version=1)
+        digests = [statement.digest for statement, _ in await registry.list_versions()]
+        assert digests == [load_packaged_model().digest, TRAINED.digest] * 2
+        assert (await registry.get_serving_version()).version == 4
     assert len((await list_devices_by_version(fleet))[3]) == 100
+
+
+async def test_rollback_signs_only_weights_that_are_approved_and_not_withdrawn(fleet, monkeypatch):
+    await serve_model(fleet, TRAINED)
+    withdrawn = await build_registry(fleet).get_serving_version()
+    await build_registry(fleet).commit_model(content=build_trained_model(seed=1).content)
+    await build_approver(fleet).approve_version(3, ACCEPTING_INSPECTOR, withdraws_earlier=True)
+    for serving, cause in (
+        (withdrawn, "approval 1 is withdrawn"),
+        (ServingVersion(2), "neither installed here nor approved"),
+        (ServingVersion(3, withdrawn.approval), "is not for the model"),
+    ):
+        monkeypatch.setattr(RegistryClient, "get_serving_version", AsyncMock(return_value=serving))
+        with pytest.raises(DpsplitError, match=cause):
+            await build_approver(fleet).renew_serving_model()
+    assert (await build_registry(fleet).get_version()).version == 3
 
 
 async def test_watch_signs_nothing_during_a_trial_nor_just_before_it(fleet):

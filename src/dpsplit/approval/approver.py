@@ -14,7 +14,7 @@ from dpsplit.administration.operator_client import open_operator_client
 from dpsplit.approval import DEFAULT_MAX_NORM
 from dpsplit.approval.inspection import Inspector, Measurements
 from dpsplit.approval.signed_models import SignedModels
-from dpsplit.clients.approval_policy import MISSING_KEY_REASON, compute_graph_digest
+from dpsplit.clients.approval_policy import MISSING_KEY_REASON, check_approval, compute_graph_digest
 from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, NotFoundError, PermissionDeniedError
 from dpsplit.common.files import MAX_MODEL_BYTES, read_bounded_file, write_file_atomically
@@ -297,6 +297,28 @@ class Approver:
         """Sign the model of `reserve_group_model`. It does not serve, and it does not become the reference."""
         return await self._sign_version(statement, model, lambda state: None)
 
+    async def renew_serving_model(self) -> int:
+        """Commit and sign the serving weights again, above every group's version, and return their new version.
+
+        They are approved already, so nothing is measured, and the reference stays.
+        """
+        serving, _ = await self._read_serving_version()
+        source = await self._registry.get_version(serving.version)
+        model = parse_model(await self._registry.get_content(source))
+        serial = check_approval(self._runtime.configuration, model.digest, serving.approval)
+        if serial < max(read_state(self._key_directory).min_serial, self._runtime.fleet.min_approval_serial):
+            raise ConflictError(f"the serving approval {serial} is withdrawn; run `dpsplit models approve`")
+        statement = await self._registry.commit_model(reason=self._reason, source_version=serving.version)
+        if statement.digest != model.digest:
+            raise ConflictError(f"version {statement.version} lacks the weights of version {serving.version}")
+        await self._serve_version(await self._sign_version(statement, model, lambda state: None))
+        return statement.version
+
+    async def _serve_version(self, approved: ServingVersion) -> None:
+        while True:
+            with contextlib.suppress(ConflictError):  # a round committed meanwhile
+                return await self._registry.serve_version(approved)
+
     def _check_trials(self, serving: ServingVersion) -> None:
         """An unattended approval would give a version on trial, or its descendants, to every camera."""
         if (version := max(self._runtime.fleet.groups.models, default=0)) > serving.version:
@@ -371,10 +393,8 @@ class Approver:
         approved = await self._sign_version(
             statement, model, change_state, may_retry=not is_attended, withdraws_earlier=withdraws_earlier
         )
-        while True:
-            with contextlib.suppress(ConflictError):  # a round committed meanwhile
-                await self._registry.serve_version(approved)
-                return read_serial(approved)
+        await self._serve_version(approved)
+        return read_serial(approved)
 
     async def _sign_version(
         self,

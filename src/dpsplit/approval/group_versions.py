@@ -4,6 +4,7 @@ A camera never loads a lower version or serial number than it holds. So weights 
 committed again under a new number: a group's at its start, or the serving ones at its end.
 """
 
+import logging
 import math
 from collections.abc import Callable
 from pathlib import Path
@@ -25,6 +26,8 @@ from dpsplit.protocol.messages import ServingVersion
 
 MAX_VERSION_RULE_COUNT = 16  # every worker of every edge holds each of these versions
 
+_logger = logging.getLogger(__name__)
+
 
 class VersionRequest(NamedTuple):
     """Without a `version`, `model` is committed. With one, it is the approver's own file of that version."""
@@ -35,7 +38,7 @@ class VersionRequest(NamedTuple):
     percent: float
 
 
-def check_approval_key(key_directory: Path, purpose: str) -> None:
+def _check_approval_key(key_directory: Path, purpose: str) -> None:
     if not (key_directory / KEY_FILE_NAME).exists():
         raise InvalidInputError(
             f"{purpose} needs the approval key, which {key_directory} lacks; pass --key-directory, or run this "
@@ -43,7 +46,7 @@ def check_approval_key(key_directory: Path, purpose: str) -> None:
         )
 
 
-def can_follow(serving: ServingVersion, pinned: ServingVersion) -> bool:
+def _can_follow(serving: ServingVersion, pinned: ServingVersion) -> bool:
     """Return whether a camera that holds `pinned` accepts `serving`."""
     return serving.version >= pinned.version and read_serial(serving) >= read_serial(pinned)
 
@@ -62,8 +65,8 @@ class GroupVersions:
         self._key_directory = key_directory
         self._reason = reason
 
-    async def set_version(self, request: VersionRequest, get_inspector: Callable[[], Inspector]) -> int:
-        """Return the version whose weights must then be committed again for the other cameras, or 0."""
+    async def set_version(self, request: VersionRequest, get_inspector: Callable[[], Inspector]) -> None:
+        """Weights that are earlier than the serving ones do not stay the latest, since rounds would train those."""
         serving = await self._registry.get_serving_version()
         statement = await self._registry.get_version(request.version) if request.version else None
         model = parse_model(await self._registry.get_content(statement)) if statement else request.model
@@ -80,7 +83,7 @@ class GroupVersions:
         other_models = self._editor.table.models.values()
         chosen = await self._find_usable_version(model, held_models, [serving, *held_models, *other_models])
         if chosen is None:
-            check_approval_key(self._key_directory, "a version other than the serving one")
+            _check_approval_key(self._key_directory, "a version other than the serving one")
             min_version = max(item.version for item in (serving, *held_models))
             chosen = await self._approve_model(request, model, pinned, min_version, get_inspector())
         await log_model_change(self._editor.client, chosen.version)
@@ -100,8 +103,20 @@ class GroupVersions:
                 f"version {later_serving.version} began to serve during this command, and the group's cameras that "
                 f"have loaded it cannot return to version {chosen.version}; remove the setting, and set it again"
             )
-        is_earlier_model = request.version is not None and request.version < serving.version
-        return later_serving.version if is_earlier_model and not can_follow(later_serving, chosen) else 0
+        if request.version is not None and request.version < serving.version:
+            await self.raise_serving_version(chosen)
+
+    async def raise_serving_version(self, pinned: ServingVersion) -> None:
+        """Give the serving weights a later number, unless a camera that holds `pinned` accepts their present one."""
+        serving = await self._registry.get_serving_version()
+        if _can_follow(serving, pinned):
+            return
+        if not serving.version:
+            raise ConflictError("no version serves; run `dpsplit models approve`")
+        _check_approval_key(self._key_directory, f"a return to the weights of version {serving.version}")
+        version = await Approver(self._runtime, self._key_directory, self._reason).renew_serving_model()
+        await log_model_change(self._editor.client, version)
+        _logger.warning("the weights of version %d now serve as version %d", serving.version, version)
 
     def _list_version_members(self) -> Members:
         return {rule: keys for rule, keys in self._editor.table.list_members().items() if rule.model}
@@ -136,7 +151,7 @@ class GroupVersions:
         """Return one of `candidates` that has the weights of `model`, and can follow all of `held_models`."""
         for candidate in candidates:
             is_valid = candidate.version and read_serial(candidate) >= self._runtime.fleet.min_approval_serial
-            is_usable = is_valid and all(can_follow(candidate, held) for held in held_models)
+            is_usable = is_valid and all(_can_follow(candidate, held) for held in held_models)
             if is_usable and (await self._registry.get_version(candidate.version)).digest == model.digest:
                 return candidate
         return None

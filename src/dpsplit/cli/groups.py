@@ -8,10 +8,10 @@ import typer
 
 from dpsplit.cli.adapter import CommandGroup
 from dpsplit.cli.labels import LabelOption
-from dpsplit.cli.models import MAX_VERSION, ApprovalGroup, roll_back_model
+from dpsplit.cli.models import MAX_VERSION, ApprovalGroup, KeyDirectoryGroup
 from dpsplit.cli.operator import DevicesArgument, OperatorRuntime, ReasonOption, run_with_client
-from dpsplit.cli.output import Result, format_number, format_table, format_time, print_note
-from dpsplit.common.errors import ConflictError, InvalidInputError, NotFoundError
+from dpsplit.cli.output import Result, format_number, format_table, format_time
+from dpsplit.common.errors import InvalidInputError, NotFoundError
 
 if TYPE_CHECKING:
     from dpsplit.administration.group_changes import GroupEditor
@@ -85,11 +85,12 @@ def set_group(
         raise InvalidInputError("give --label KEY=VALUE; only a version with --percent can do without")
     request = VersionRequest(selector, version, load_model(model_path) if model_path else None, percent or 100.0)
 
-    async def set_rules(editor: "GroupEditor") -> int:
+    async def set_rules(editor: "GroupEditor") -> None:
         editor.labels.check_selector(selector)
         if has_version:
             versions = GroupVersions(editor, options.key_directory, reason)
-            return await versions.set_version(request, lambda: options.inspector)
+            await versions.set_version(request, lambda: options.inspector)
+            return
         edge_names = [edge.name for edge in runtime.fleet.get_endpoints(Role.EDGE)]
         if home_edge is not None and home_edge not in edge_names:
             raise InvalidInputError(f"--edge {home_edge!r} is no edge; the edges are {', '.join(edge_names)}")
@@ -97,16 +98,15 @@ def set_group(
         rules = [Rule(selector, SettingKind.EDGE, now_s, home_edge)] if home_edge else []
         rules += [Rule(selector, SettingKind.PAUSE, now_s)] if is_paused else []
         await editor.set_rules(dict.fromkeys(rules, np.zeros(0, np.uint64)))
-        return 0
 
-    if serving_version := _run_with_editor(runtime, set_rules, reason):
-        print_note(str(roll_back_model(serving_version, options, reason).text))
+    _run_with_editor(runtime, set_rules, reason)
     return _describe_rules(runtime)
 
 
 @app.command("remove")
 def remove_group(
-    options: ApprovalGroup,
+    runtime: OperatorRuntime,
+    key_directory: KeyDirectoryGroup,
     conditions: LabelOption = None,
     has_edge: Annotated[bool, typer.Option("--edge", help="Return them to the edge that their boards name.")] = False,
     has_pause: Annotated[bool, typer.Option("--pause", help="Resume their offloading.")] = False,
@@ -115,18 +115,15 @@ def remove_group(
 ) -> Result:
     """Remove settings of the group with exactly these labels. Serving weights that are earlier get a new number."""
     from dpsplit.administration.group_changes import build_selector, describe_selector
-    from dpsplit.approval.group_versions import can_follow, check_approval_key
-    from dpsplit.clients.registry_client import RegistryClient
+    from dpsplit.approval.group_versions import GroupVersions
     from dpsplit.protocol.groups import SettingKind
 
-    runtime = options.runtime
     selector = build_selector(conditions or [])
     choices = {SettingKind.EDGE: has_edge, SettingKind.PAUSE: has_pause, SettingKind.VERSION: has_version}
     if not any(choices.values()):
         raise InvalidInputError("give the settings to remove: --edge, --pause or --version")
 
-    async def remove_rules(editor: "GroupEditor", *, may_defer: bool) -> int:
-        """Return 0, or else the serving version, whose weights need a new number before the rules can go."""
+    async def remove_rules(editor: "GroupEditor") -> None:
         rules = []
         for kind in filter(choices.__getitem__, SettingKind):
             rule = editor.find_rule(selector, kind)
@@ -135,19 +132,11 @@ def remove_group(
                     f"the group of {describe_selector(selector)} has no --{kind}; see `dpsplit groups list`"
                 )
             if rule.model:
-                serving = await RegistryClient(runtime).get_serving_version()
-                if not can_follow(serving, rule.model):
-                    if may_defer and serving.version:
-                        return serving.version
-                    raise ConflictError(f"no version serves that can follow {rule.model.version}; approve one first")
+                await GroupVersions(editor, key_directory, reason).raise_serving_version(rule.model)
             rules.append(rule)
         await editor.remove_rules(rules)
-        return 0
 
-    if serving_version := _run_with_editor(runtime, lambda editor: remove_rules(editor, may_defer=True), reason):
-        check_approval_key(options.key_directory, f"a return to the weights of version {serving_version}")
-        print_note(str(roll_back_model(serving_version, options, reason).text))
-        _run_with_editor(runtime, lambda editor: remove_rules(editor, may_defer=False), reason)
+    _run_with_editor(runtime, remove_rules, reason)
     return _describe_rules(runtime)
 
 

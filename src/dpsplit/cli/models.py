@@ -62,9 +62,12 @@ def _find_key_directory(
     return find_key_directory(load_configuration(configuration_path), get_deployment_directory(configuration_path))
 
 
+KeyDirectoryGroup = Annotated[Path, OptionGroup(_find_key_directory)]
+
+
 @dataclasses.dataclass
 class _ApprovalOptions:
-    key_directory: Annotated[Path, OptionGroup(_find_key_directory)]
+    key_directory: KeyDirectoryGroup
     runtime: OperatorRuntime
     data: Annotated[
         Path | None, typer.Option(help="Labelled clips for the accuracy: a YOLO data.yaml or a COCO .json.")
