@@ -10,6 +10,7 @@ Scenarios:
   outage        every accountant is killed for `--outage-s`
   replacement   each accountant in turn is killed and started again
   restart       every device restarts at one instant
+  power_loss    as `restart`, and every accountant and store member returns `--outage-s` later
   rate          devices renew at `--rate` requests/s in all, open loop
 """
 
@@ -57,7 +58,7 @@ FPS = 15
 CAMERA = Camera(view=CameraView(fps=FPS, warp_secret=bytes(32)))
 STEADY_AGE_S, RENEWAL_INTERVAL_S = 3600, 260
 SLICE_COUNT = 20  # per second
-SHOWN_SECOND_COUNT = 30
+SHOWN_SECOND_COUNT = 120
 STORE_PAUSE_S = 8
 QUOTA_INTERVAL_S, MAX_CREDIT_S = 0.005, 0.01
 START_RATE_PER_S = 1000  # of devices, before the measurement
@@ -180,7 +181,7 @@ def run_devices(options, barrier):
         rows, tasks, start_s = [], set(), time.monotonic()
         for second in range(options.duration_s):
             _counts.clear()
-            if options.scenario == "restart" and second == options.fault_s:
+            if options.scenario in ("restart", "power_loss") and second == options.fault_s:
                 for device in _devices:
                     device.start_run()
             for index in range(SLICE_COUNT):
@@ -261,6 +262,12 @@ def inject_fault(servers, names, options):
         time.sleep(options.outage_s)
         for name in names:
             servers.start_server("accountant", name)
+    elif options.scenario == "power_loss":
+        all_names = list(servers.processes)
+        servers.kill_servers("")
+        time.sleep(options.outage_s)
+        for name in all_names:
+            servers.start_server(name.partition("-")[0], name)
     elif options.scenario == "replacement":
         for name in names:
             servers.kill_servers(name)
@@ -276,7 +283,8 @@ async def call_operator(configuration, operation):
 
 
 def run_scenario(directory, options):
-    configuration = initialize_deployment(directory, build_local_table(accountant_count=3, store_kind=options.store))
+    table = build_local_table(edge_count=options.edge_count, accountant_count=3, store_kind=options.store)
+    configuration = initialize_deployment(directory, table)
     names = [endpoint.name for endpoint in configuration.accountants]
     device_ids, context = [f"device-{i}" for i in range(options.device_count)], multiprocessing.get_context("spawn")
     with contextlib.ExitStack() as stack:
@@ -333,7 +341,8 @@ def run_scenario(directory, options):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("scenario", choices=["double_fault", "outage", "replacement", "restart", "rate"])
+    parser.add_argument("scenario", choices=["double_fault", "outage", "replacement", "restart", "power_loss", "rate"])
+    parser.add_argument("--edge-count", type=int, default=24, help="configured only; it sets the devices' backoff")
     parser.add_argument("--device-count", type=int, default=5000)
     parser.add_argument("--idle-account-count", type=int, default=0, help="further accounts in the store")
     parser.add_argument("--core-fraction", type=float, default=0.125)
