@@ -45,7 +45,7 @@ _RESTORED_VERSIONS = range(10**7, 2**32)
 # Release 0.3 numbered each key's approvals from 1, so a camera with a replaced key can hold a higher serial number
 # than the current key's. A withdrawal exceeds them all, and stays below `_RESTORED_VERSIONS`.
 _MIN_WITHDRAWAL_SERIAL = 5 * 10**6
-_MAX_POLL_INTERVAL_S = 10
+_MAX_POLL_INTERVAL_S = 2
 _MAX_UNVERIFIED_SERIAL = 2**48  # so that no server can use up the serial numbers
 # Coefficients of norm 1,275 passed every measurement, and revealed real faces (journal/decoy-release-review.md).
 _MAX_ATTENDED_NORM = 2 * DEFAULT_MAX_NORM
