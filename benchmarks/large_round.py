@@ -19,6 +19,7 @@ from pathlib import Path
 
 from dpsplit.administration.operator_client import Enrollment
 from dpsplit.clients.registry_client import RegistryClient
+from dpsplit.common.errors import ConflictError
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.edge.federation import EdgeFederation
 from dpsplit.launcher.initialization import initialize_synthetic_deployment
@@ -58,8 +59,9 @@ async def run_edge(configuration, name, device_ids, factory, end_s):
                     if (district_sum, device_id) not in uploaded:
                         uploaded.add((district_sum, device_id))
                         upload = await asyncio.to_thread(factory.build_upload, district_sum.round, device_id)
-                        await federation.handlers[SEND_UPLOAD](Identity(Role.DEVICE, device_id, b""), upload)
-                        await asyncio.sleep(1)
+                        with contextlib.suppress(ConflictError):  # the round has closed
+                            await federation.handlers[SEND_UPLOAD](Identity(Role.DEVICE, device_id, b""), upload)
+                        await asyncio.sleep(POLL_INTERVAL_S)
 
     async with serve_methods(runtime, federation.handlers):
         tasks = [asyncio.create_task(item) for item in (federation.models.follow_registry(), send_uploads())]
