@@ -48,7 +48,8 @@ from dpsplit.transport.runtime import Runtime
 _REPETITION_COUNT = 12
 # After these events, the buffers of a model download or of an upload are free.
 RELEASE_EVENTS = ("model_activated", "upload_sent")
-_COLLECTION_THRESHOLD = 20_000  # of new objects; the default would trace each frame's objects while they wait
+_COLLECTION_INTERVAL_S = 0.2
+_MAX_MEMORY_GROWTH_FACTOR = 2  # between full collections
 _SHARED_THREAD_COUNT = 4  # further threads would only compete with the frames for the interpreter's lock
 _SWITCH_INTERVAL_S = 0.0005  # after each system call, the event loop can wait this long for such a thread
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
@@ -129,6 +130,19 @@ def _open_unshared_file(path: Path) -> Iterator[BinaryIO]:
     temporary_path.replace(path)
 
 
+def _collect_garbage(max_block_count: int) -> None:
+    """Trace only the recent objects, unless memory has grown beyond `max_block_count`.
+
+    The interpreter's own collections follow the net number of allocations. Hundreds of devices replace objects without
+    changing that number, so each collection took 50 to 200 ms.
+    """
+    gc.collect(1)
+    if sys.getallocatedblocks() > max_block_count:
+        gc.collect()
+        max_block_count = _MAX_MEMORY_GROWTH_FACTOR * sys.getallocatedblocks()
+    asyncio.get_running_loop().call_later(_COLLECTION_INTERVAL_S, _collect_garbage, max_block_count)
+
+
 def prepare_shared_process() -> None:
     """Call this in the event loop of a process of precomputed devices.
 
@@ -139,7 +153,8 @@ def prepare_shared_process() -> None:
     files.open_file_atomically = _open_unshared_file  # type: ignore[assignment]
     asyncio.timeout = LoopLag().create_timeout  # type: ignore[assignment]
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
-    gc.set_threshold(_COLLECTION_THRESHOLD)
+    gc.disable()
+    _collect_garbage(_MAX_MEMORY_GROWTH_FACTOR * sys.getallocatedblocks())
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_SHARED_THREAD_COUNT))
 
 

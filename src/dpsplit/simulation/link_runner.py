@@ -63,7 +63,10 @@ class _HookedCoroutine(Coroutine[Any, Any, Any]):
 
     def throw(self, *arguments: Any) -> Any:
         self._before_step()
-        return self._coroutine.throw(*arguments)
+        try:
+            return self._coroutine.throw(*arguments)
+        finally:
+            del arguments  # the exception's traceback refers to this frame
 
     def close(self) -> None:
         self._coroutine.close()
