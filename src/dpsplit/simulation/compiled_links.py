@@ -24,7 +24,7 @@ from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, Reply
 from dpsplit.simulation import history_frames
 from dpsplit.simulation.canary_filter import is_suspect
 from dpsplit.simulation.compiled_library import compile_entry_point
-from dpsplit.simulation.compiled_objects import build_allocator, build_cast, view_bytes
+from dpsplit.simulation.compiled_objects import build_allocator, build_cast, release_objects, view_bytes
 from dpsplit.simulation.compiler import build_packer, build_unpacker, interpret_function, replace_function
 from dpsplit.simulation.history_frames import FrameWriter
 from dpsplit.simulation.precomputed import choose_draw
@@ -159,9 +159,11 @@ class CompiledLinks(FlatObject):
                 self._run_reply(reply_time_s)
             else:
                 self._run_slot(slot_time_s)
+            release_objects()
         for index, timer_s in enumerate(self.clock.timers_s):
             if timer_s <= horizon_s:
                 self._run_timers(self.devices[index], horizon_s)
+        release_objects()
         self.clock.event_time_s = 0
         self.socket.send_requests()
 

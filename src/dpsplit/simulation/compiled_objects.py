@@ -4,9 +4,8 @@ Compiled code holds the interpreter's lock, and an object there is its `PyObject
 fields of flat objects, the `__slots__` of any class, and lists. Attribute access through None is not checked, so a
 caller must test for it.
 
-A local variable owns no reference. Instead, `retained_objects` holds each list item, each optional attribute and each
-result that compiled code has obtained, and the entry point's caller clears it. No other attribute may be replaced
-while compiled code uses its value.
+A local variable owns no reference. Instead, each list item, each optional attribute and each result that compiled code
+has obtained stays alive until it calls `release_objects`. No other attribute may be replaced while it uses the value.
 """
 
 import ctypes
@@ -60,14 +59,17 @@ _lower_cast: Callable[..., _Decorator] = extending.lower_cast
 _register_box: Callable[..., _Decorator] = extending.box
 _define_result: Callable[..., _Decorator] = imputils.iternext_impl
 
-retained_objects: list[object] = []
+# With these items, `release_objects` leaves the list's memory allocated.
+_PLACEHOLDER_COUNT = 512
+
+_retained_objects: list[object] = [None] * _PLACEHOLDER_COUNT
 
 
 class _RetainedObjects:
-    """Unpickles as `retained_objects` itself."""
+    """Unpickles as `_retained_objects` itself."""
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return pkgutil.resolve_name, (f"{__name__}:retained_objects",)
+        return pkgutil.resolve_name, (f"{__name__}:_retained_objects",)
 
 
 class ObjectType(types.Type):
@@ -141,8 +143,21 @@ def _load_constant(context: Any, builder: Any, constant: object) -> Any:
 
 
 def _retain_object(context: Any, builder: Any, value: Any) -> Any:
-    context.get_python_api(builder).list_append(_load_constant(context, builder, _RetainedObjects()), value)
+    api = context.get_python_api(builder)
+    with builder.if_then(builder.icmp_unsigned("!=", value, api.borrow_none())):
+        api.list_append(_load_constant(context, builder, _RetainedObjects()), value)
     return value
+
+
+@define_intrinsic
+def release_objects(context: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        api = context.get_python_api(builder)
+        objects = _load_constant(context, builder, _RetainedObjects())
+        api.list_setslice(objects, INTEGER(_PLACEHOLDER_COUNT), _load_size(builder, objects), None)
+        return context.get_dummy_value()
+
+    return types.none(), generate_code
 
 
 def _box_value(context: Any, builder: Any, value_type: Any, value: Any) -> Any:
@@ -404,6 +419,8 @@ def _get_item(context: Any, builder: Any, signature: Any, arguments: Any) -> Any
 
 @_define_operation(bool, lambda value: types.boolean, ObjectType)
 def _test_truth(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+    if issubclass(signature.args[0].python_class, FlatObject):
+        return builder.icmp_unsigned("!=", arguments[0], context.get_python_api(builder).borrow_none())
     if isinstance(signature.args[0], ListType):
         return cgutils.is_not_null(builder, _load_size(builder, arguments[0]))
     return _unbox_value(context, builder, types.boolean, arguments[0])

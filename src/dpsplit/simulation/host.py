@@ -51,7 +51,8 @@ _LEADER_POLL_INTERVAL_S = 0.2
 # In a deployment, these servers take no core from a frame. Here they yield to the frames, unless those alone could
 # fill the host and starve them (journal/other-districts-rate.md).
 _NICENESS_BY_ROLE = dict.fromkeys(SERVER_ROLES, 5) | {Role.EDGE: 0, Role.DEVICE: 0}
-_MAX_FRAMES_PER_CORE_S, _PRECOMPUTED_FRAME_WEIGHT = 50, 0.2
+_MAX_FRAMES_PER_CORE_S = 50
+_PRECOMPUTED_FRAME_WEIGHT = 0.005  # of a full device's frame
 _PRECOMPUTED_FRAME_TIME_S = 0.00007  # with the servers' share
 _FULL_DEVICE_NICENESS = 10
 _MIN_DENSE_FRAME_RATE = 1000

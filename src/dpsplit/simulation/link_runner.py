@@ -18,7 +18,6 @@ from typing import Any
 from dpsplit.device.device import RELEASE_WAIT_S
 from dpsplit.simulation import compiled_links, shared_socket
 from dpsplit.simulation.compiled_links import CompiledLinks
-from dpsplit.simulation.compiled_objects import retained_objects
 from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.precomputed_devices import EventClock, PrecomputedDevice
 from dpsplit.simulation.recorded_events import LagMeasured
@@ -179,7 +178,6 @@ class LinkRunner:
         self._socket.change_address(int(self._table.address_numbers[self._row]))
         self._socket.index_channels()
         compiled_links.run_events(id(links))
-        retained_objects.clear()
         if links.end_slot_number and links.slot_number >= links.end_slot_number:
             self._completion.set()
         elif links.end_slot_number and now_s > self._lag_reported_at_s + _LAG_REPORT_INTERVAL_S:

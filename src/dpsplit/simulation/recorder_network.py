@@ -1,5 +1,7 @@
 """The network of a recorded process. It scans every message in plaintext, and records devices' and store calls."""
 
+import asyncio
+import fcntl
 import hashlib
 import itertools
 import time
@@ -84,6 +86,7 @@ class RecordingNetwork(Network):
             self._record_call(recorded_events.CallFailed(call_id, error.code, str(error)))
             raise
         if method_name == GET_MODEL.name:
+            await self._scan_download(response)
             self._record_download(decode_message(request, GetModelRequest), response)
         else:
             self.scan_message(response, method_name)
@@ -123,13 +126,22 @@ class RecordingNetwork(Network):
         if (encoding := find_canary(message)) is not None:
             self._append_event(recorded_events.CanaryFound(link_name, encoding))
 
-    def _record_download(self, request: GetModelRequest, response: bytes) -> None:
-        """Every device receives the same bytes, and scanning them takes 15 ms, so one device per host does it."""
+    async def _scan_download(self, response: bytes) -> None:
+        """Every device receives the same bytes, and a scan takes up to 400 ms, so one thread per host does it."""
+
+        def scan_once() -> None:
+            self._scanned_directory.mkdir(exist_ok=True)
+            with marker_path.with_suffix(".lock").open("a") as lock_file:
+                fcntl.flock(lock_file, fcntl.LOCK_EX)
+                if not marker_path.exists():
+                    self.scan_message(response, GET_MODEL.name)
+                    marker_path.touch()
+
         marker_path = self._scanned_directory / hashlib.sha256(response).hexdigest()
         if not marker_path.exists():
-            self.scan_message(response, GET_MODEL.name)
-            self._scanned_directory.mkdir(exist_ok=True)
-            marker_path.touch()
+            await asyncio.to_thread(scan_once)
+
+    def _record_download(self, request: GetModelRequest, response: bytes) -> None:
         if not (request.is_parent or request.offset_bytes):  # the device may have abandoned the same transfer
             self._download = ModelDownload(None)
         if request.is_parent or (model := self._download.add_part(decode_message(response, GetModelResponse))) is None:
