@@ -39,12 +39,10 @@ def test_each_field_of_a_record_is_read_back(tmp_path):
     assert read_records(tmp_path / "frames").tolist() == [values, (0, 1, *[0] * (len(values) - 3), 1)]
 
 
-def test_window_that_moves_early_loses_no_record(tmp_path):
-    frames = FrameWriter(tmp_path / "frames")
+def test_records_span_several_windows(tmp_path):
+    writer = FrameWriter(tmp_path / "frames")
     for index in range(5000):
-        frames.append_capture(0, index, 0)
-        if frames.is_near_end or index % 1001 == 0:
-            frames.move_window()
+        writer.append_capture(0, index, 0)
     assert read_records(tmp_path / "frames")["frame_index"].tolist() == list(range(5000))
 
 

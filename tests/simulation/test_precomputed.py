@@ -37,11 +37,13 @@ def test_short_rounds_spread_precomputed_devices_over_more_processes(round_inter
     assert len(Fleet(Scenario.model_validate({"seed": 1, "duration_s": 9} | table)).processes) == process_count
 
 
-@pytest.mark.parametrize(("times_s", "process_count"), [((), 4), ((1, 2), 5), ((1, 1), 10)])
-def test_edges_that_fail_together_spread_their_devices_over_more_processes(times_s, process_count):
-    faults = [
-        {"at_s": time_s, "action": "kill", "role": "edge", "index": index} for index, time_s in enumerate(times_s)
-    ]
+@pytest.mark.parametrize(
+    ("action", "times_s", "process_count"),
+    [("kill", (1, 1, 1), 4), ("delay_link", (1, 2, 3), 4), ("delay_link", (1, 1, 1), 8)],
+)
+def test_links_that_are_late_together_spread_their_devices_over_more_processes(action, times_s, process_count):
+    options = {"action": action, "role": "edge"} | ({"delay_ms": 50} if action == "delay_link" else {})
+    faults = [{"at_s": time_s, "index": index} | options for index, time_s in enumerate(times_s)]
     table = {"cluster": {"edge_count": 4}, "fleet": {"device_count": 1600, "precomputed_fraction": 1}, "faults": faults}
     processes = Fleet(Scenario.model_validate({"seed": 1, "duration_s": 9} | table)).processes
     assert len(processes) == process_count

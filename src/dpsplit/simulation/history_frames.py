@@ -83,16 +83,15 @@ class FrameWriter(FlatObject):
         self.move_window()
 
     def move_window(self) -> None:
-        """Start the window at the page of the next record."""
-        shift = self._offset - self._offset % mmap.ALLOCATIONGRANULARITY
-        start = self._window_start + shift
+        """Start the window at the next record."""
+        start = self._window_start + self._offset
         with self._path.open("r+b", buffering=0) as file:
             # Allocation makes a full disk an OSError here, and not a SIGBUS on a later store.
             write_history(lambda: os.posix_fallocate(file.fileno(), start, _WINDOW_BYTES))
             self._window = mmap.mmap(file.fileno(), _WINDOW_BYTES, offset=start)
         self._window.madvise(mmap.MADV_RANDOM)
         self._window_start = start
-        self._offset -= shift
+        self._offset = 0
 
     def append_record(self, values: tuple[float, ...]) -> None:
         """Take a value for each field of `RECORD_DTYPE`."""

@@ -127,7 +127,7 @@ class RecordingNetwork(Network):
             self._append_event(recorded_events.CanaryFound(link_name, encoding))
 
     async def _scan_download(self, response: bytes) -> None:
-        """Every device receives the same bytes, and a scan takes up to 400 ms, so one thread per host does it."""
+        """Every device receives the same bytes, and a scan takes up to 400 ms, so one device per host does it."""
 
         def scan_once() -> None:
             self._scanned_directory.mkdir(exist_ok=True)
@@ -138,7 +138,11 @@ class RecordingNetwork(Network):
                     marker_path.touch()
 
         marker_path = self._scanned_directory / hashlib.sha256(response).hexdigest()
-        if not marker_path.exists():
+        if marker_path.exists():
+            return
+        if self._is_suspect is None:
+            scan_once()
+        else:  # hundreds of devices share this event loop
             await asyncio.to_thread(scan_once)
 
     def _record_download(self, request: GetModelRequest, response: bytes) -> None:
