@@ -11,6 +11,7 @@ from pathlib import Path
 from unittest import mock
 
 import numpy as np
+from msgspec import structs
 from replay import load_recordings
 
 from dpsplit.detector.model import load_packaged_model
@@ -34,8 +35,6 @@ SPEC = load_packaged_model().spec
 TRACKER = SegmentTracker()
 VARIANTS = {
     "default": {"_SEGMENT_S": release_log._SEGMENT_S},
-    "no overlap": {"_OVERLAP_S": 0.0},
-    "overlap 3 s": {"_OVERLAP_S": 3.0},
     "warm-up 1 s": {"_WARM_UP_S": 1.0},
     "warm-up 15 s": {"_WARM_UP_S": 15.0, "_RING_S": 60.0},
     "segments of 3 s": {"_SEGMENT_S": 3.0},
@@ -46,7 +45,9 @@ def count_crossings(recording, payloads, gap):
     """Return the sequences of the stored crossings. The session ends in the `gap`, and another follows it."""
     letterbox = recording.view.letterbox
     fps = recording.view.fps
-    camera = CameraDescription(letterbox.source_width, letterbox.source_height, 1.0, fps, "balanced", "1")
+    camera = CameraDescription(
+        letterbox.source_width, letterbox.source_height, 1.0, fps, "balanced", "1", replays_gaps=True
+    )
     layout = LayoutUpdate("camera", 1, encode_message(recording.layout))
     time_s = START_S
     feed = WorkerFeed(lambda: time_s, 1)
@@ -64,7 +65,7 @@ def count_crossings(recording, payloads, gap):
         if sequence == gap.start:
             feed.close_sessions([0])
         if sequence in (1, gap.stop):
-            feed.open_session(0, "camera", 1, camera)
+            feed.open_session(0, "camera", 1, structs.replace(camera, is_in_gap=log.is_unanswered))
             feed.start_stream(0, 1 + (sequence > 1))
             outputs.append(decode_message(feed.run_command(FeedCommand(0.0, [layout])), FeedOutput))
         if sequence not in gap:
@@ -72,9 +73,12 @@ def count_crossings(recording, payloads, gap):
             feed.process_releases(Releases(*columns, payloads[sequence : sequence + 1]), SPEC)
             log.mark_served(sequence)
         log.seal_segments(is_idle=False)
+    log.seal_segments(is_idle=True)
     feed.close_sessions([0])
     outputs.append(decode_message(feed.run_command(FeedCommand(0.0)), FeedOutput))
-    outputs += [TRACKER.track_segment(SegmentJob(item, 1, camera, layout, 0, {0: 1}, {1: SPEC})) for item in log.segments]
+    outputs += [
+        TRACKER.track_segment(SegmentJob(item, 1, camera, layout, 0, {0: 1}, {1: SPEC})) for item in log.segments
+    ]
     connection = sqlite3.connect(":memory:")
     connection.executescript(
         "CREATE TABLE claim_log (claims); CREATE TABLE evicted_claims "
@@ -109,7 +113,12 @@ def main():
                     count = len(count_crossings(recording, payloads, range(start, start + length)))
                 differences[variant].append(count - expected_count)
         errors_s = {variant: round(np.mean(items) / np.mean(rates), 2) for variant, items in differences.items()}
-        print(name, f"{np.mean(rates):.2f} crossings/s", {key: float(value) for key, value in errors_s.items()}, flush=True)
+        print(
+            name,
+            f"{np.mean(rates):.2f} crossings/s",
+            {key: float(value) for key, value in errors_s.items()},
+            flush=True,
+        )
         totals = {variant: totals[variant] + errors_s[variant] / len(NAMES) for variant in VARIANTS}
     print("mean", {variant: round(float(value), 2) for variant, value in totals.items()})
 

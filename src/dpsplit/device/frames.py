@@ -56,6 +56,7 @@ class Camera:
             get_software_version(),
             is_recorded=self.is_recording,
             run_tag=_RUN_TAG,
+            replays_gaps=self.source_digest is None,
             is_network_large=self.network == "large",
         )
 

@@ -16,17 +16,23 @@ from dpsplit.configuration.privacy import MAX_FPS
 from dpsplit.device.pending_slot import PendingSlot
 from dpsplit.flat_objects import ArrayOf, FlatObject, declare_fields
 from dpsplit.protocol.budget_messages import MAX_GRANT_S
-from dpsplit.protocol.replay_messages import RELEASE_DTYPE, TAKEOVER_DELAY_S, Segment, compute_gap_release_count
+from dpsplit.protocol.replay_messages import (
+    MAX_CROSSING_RELEASE_COUNT,
+    RELEASE_DTYPE,
+    Segment,
+    compute_gap_release_count,
+    compute_handover_release_count,
+)
 
 MAX_QUEUED_S = MAX_GRANT_S
 _SEGMENT_S = 30.0
 # Tracks form during the first, and the smoother needs the second. journal/replay.md compares other values.
 _WARM_UP_S = 5.0
 _TAIL_S = 1.0
-# A session's new tracks miss the crossings in progress, so a gap extends this far beyond its first reply.
-_OVERLAP_S = 1.0
+# Of two overlapping crossings the feed keeps the first. A segment waits until the session's have been reported.
+_REPORT_DELAY_S = 2.0
 SEAL_INTERVAL_S = 1.0
-_RING_S = _WARM_UP_S + _SEGMENT_S + _TAIL_S + 2 * SEAL_INTERVAL_S
+_RING_S = _WARM_UP_S + _SEGMENT_S + _TAIL_S + _REPORT_DELAY_S + 2 * SEAL_INTERVAL_S
 
 
 @declare_fields
@@ -35,8 +41,7 @@ class ReleaseLog(FlatObject):
 
     _is_enabled: bool
     _gap_release_count: int
-    _delay_release_count: int
-    _overlap_release_count: int
+    _handover_release_count: int
     _max_queued_count: int
     queued_count: int  # the counted releases of the segments that are not confirmed
     _records: Annotated[NDArray[np.void], ArrayOf(RELEASE_DTYPE)]  # this and the next: by sequence, modulo the length
@@ -53,10 +58,10 @@ class ReleaseLog(FlatObject):
         self._is_enabled = is_enabled
         self._fps = min(fps, MAX_FPS)
         self._gap_release_count = compute_gap_release_count(fps)
-        self._delay_release_count = math.floor(TAKEOVER_DELAY_S * self._fps)
-        self._overlap_release_count = self._count_releases(_OVERLAP_S)
+        self._handover_release_count = compute_handover_release_count(fps)
         self._max_queued_count = self._count_releases(MAX_QUEUED_S)
-        self._records = np.zeros(self._count_releases(_RING_S) + 3 if is_enabled else 1, RELEASE_DTYPE)
+        ring_length = self._count_releases(_RING_S) + MAX_CROSSING_RELEASE_COUNT
+        self._records = np.zeros(ring_length if is_enabled else 1, RELEASE_DTYPE)
         self._payloads = np.zeros((len(self._records), 0), np.uint8)
         self._discarded_sequence = 0  # no segment holds this one, or an earlier one
         self.segments = collections.deque[Segment]()  # sealed, and not yet accepted by an edge
@@ -69,7 +74,7 @@ class ReleaseLog(FlatObject):
     @property
     def has_room(self) -> bool:
         """Whether a release that cannot leave now would be replayed."""
-        unsealed_count = self.newest_sequence - max(self._served_sequence, self._sealed_sequence)
+        unsealed_count = self.newest_sequence + 1 - self._find_unserved_sequence()
         return self._served_sequence > 0 and self.queued_count + unsealed_count < self._max_queued_count
 
     @property
@@ -104,7 +109,7 @@ class ReleaseLog(FlatObject):
         if not self._is_enabled or sequence <= self._served_sequence:
             return
         if self.is_unanswered or 0 < self._served_sequence < sequence - self._gap_release_count:
-            self._extend_gap(self.newest_sequence + self._overlap_release_count)
+            self._extend_gap(max(self.newest_sequence, sequence + self._handover_release_count - 1))
         self._served_sequence = sequence
         self._newest_at_reply = self.newest_sequence
 
@@ -117,16 +122,18 @@ class ReleaseLog(FlatObject):
         return not self._has_alerted
 
     def seal_segments(self, *, is_idle: bool) -> None:
-        """Queue each segment whose tail exists. With `is_idle`, no further release is expected, and none is awaited."""
+        """Queue each segment that has ended some seconds ago. With `is_idle`, queue all of the gaps so far."""
         segment_length = self._count_releases(_SEGMENT_S)
-        max_sequence = self.newest_sequence - (0 if is_idle else self._count_releases(_TAIL_S))
+        max_sequence = self.newest_sequence
+        if not is_idle:
+            max_sequence -= MAX_CROSSING_RELEASE_COUNT + self._count_releases(_TAIL_S + _REPORT_DELAY_S)
         while self._last_gap_sequence or self.is_unanswered:
             first_sequence = self._first_gap_sequence or self._find_unserved_sequence()
             last_sequence = min(first_sequence + segment_length - 1, self._last_gap_sequence or 2**62)
             if last_sequence > max_sequence and not (is_idle and first_sequence <= max_sequence):
                 return
             self._seal_segment(first_sequence, min(last_sequence, max_sequence))
-            if self._sealed_sequence < min(self._last_gap_sequence, self.newest_sequence):
+            if self._sealed_sequence < self._last_gap_sequence:
                 self._first_gap_sequence = self._sealed_sequence + 1
             else:
                 self._first_gap_sequence = 0
@@ -150,15 +157,11 @@ class ReleaseLog(FlatObject):
         return math.ceil(duration_s * self._fps)
 
     def _find_unserved_sequence(self) -> int:
-        if self._sealed_sequence >= self._served_sequence:
-            return self._sealed_sequence + 1
-        return self._served_sequence + 1 + self._delay_release_count
+        return max(self._sealed_sequence, self._served_sequence) + 1
 
     def _extend_gap(self, last_sequence: int) -> None:
-        first_sequence = self._first_gap_sequence or self._find_unserved_sequence()
-        if first_sequence <= self.newest_sequence:
-            self._first_gap_sequence = first_sequence
-            self._last_gap_sequence = last_sequence
+        self._first_gap_sequence = self._first_gap_sequence or self._find_unserved_sequence()
+        self._last_gap_sequence = max(self._last_gap_sequence, last_sequence)
 
     def _seal_segment(self, first_sequence: int, last_sequence: int) -> None:
         """A segment that the queue has no room for is lost, and so is what the ring has overwritten."""

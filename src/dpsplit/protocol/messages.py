@@ -71,6 +71,8 @@ class CameraDescription(Struct, frozen=True):
     # Distinguishes runs with equal incarnations, which a device has if it is enrolled again after its account was lost.
     run_tag: Count = 0
     is_network_large: bool = False  # `--network large`, so a slow board skips frames and keeps that network
+    replays_gaps: bool = False  # a live source, which replays each gap and the handover after it
+    is_in_gap: bool = False  # when it asked for this session, which therefore starts with a handover
 
 
 class SessionReason(enum.StrEnum):

@@ -16,8 +16,10 @@ from dpsplit.protocol.signatures import Signed
 # Tracks bridge a shorter run of missing releases. A longer one is a gap, which only a replay counts.
 _MIN_GAP_S = 1.0
 _MIN_GAP_RELEASE_COUNT = 2
-# Two trackers date one crossing some frames apart, so the one that takes over counts after this delay.
-TAKEOVER_DELAY_S = 0.25
+# New tracks miss the crossings in progress. So after a gap, the replay counts for this long, and the session does not.
+_HANDOVER_S = 3.0
+# Two streams that see one crossing date it within this many releases of each other.
+MAX_CROSSING_RELEASE_COUNT = 30
 MAX_REPLAY_AGE_S = 24 * 3600
 MAX_SEGMENT_RELEASE_COUNT = 3000
 _MAX_REQUEST_BYTES = 2**22  # that many releases of the largest size
@@ -40,6 +42,10 @@ RELEASE_DTYPE = np.dtype(
 def compute_gap_release_count(fps: float) -> int:
     """Return how many consecutive releases must be missing to form a gap. Devices and edges must agree on it."""
     return max(_MIN_GAP_RELEASE_COUNT, math.ceil(_MIN_GAP_S * fps))
+
+
+def compute_handover_release_count(fps: float) -> int:
+    return math.ceil(_HANDOVER_S * fps)
 
 
 class Segment(Struct, frozen=True):

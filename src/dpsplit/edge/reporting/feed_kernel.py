@@ -31,8 +31,10 @@ SESSION_DTYPE = build_dtype(
     spec_id=np.int64,  # this and the next: of its newest release
     model_version=np.int64,
     first_sequence=np.int64,  # that the device has sent under the session's epoch
+    first_followed_sequence=np.int64,  # from which the counter has state. During a handover, it has no output.
     first_counted_sequence=np.int64,
     gap_release_count=np.int64,
+    handover_release_count=np.int64,
     **frame_gaps.SESSION_FIELDS,
     has_new_reply=np.bool_,  # since the previous snapshot
     has_waiting_frames=np.bool_,  # in the head's smoother
@@ -114,9 +116,10 @@ def _follow_gap(arrays: FeedArrays, frame: Record) -> None:
     """The device replays the releases of a gap, so no crossing spans one, and the later ones form a new stream."""
     session = arrays.sessions[frame.session_id]
     total = arrays.streams.totals[frame.session_id]
-    if session.first_sequence <= total.last_sequence < frame.sequence - session.gap_release_count:
+    has_earlier_frame = total.last_sequence >= session.first_sequence
+    if has_earlier_frame and frame.sequence - total.last_sequence > session.gap_release_count:
         total.gap_count += 1
-        session.first_counted_sequence = frame.sequence
+        session.first_counted_sequence = frame.sequence + session.handover_release_count
         restart_counting(arrays.counter, frame.session_id)
 
 
@@ -141,9 +144,12 @@ def add_frames(
             watched_rows.add_frame(arrays.watched, frame, tracked.tracks)
         if origin != ENDING and frame.sequence >= session.first_sequence:
             stream_totals.add_frame(streams, frame, tracked.tracks, is_counted and origin == CURRENT, time_s)
+        if frame.sequence < session.first_followed_sequence or is_in_gap:
+            continue
+        crossing_count, occupant_count, event_count = count_frame(
+            arrays.counter, tracked, frame_index, arrays.frame_counts
+        )
         if is_counted:
-            counts = count_frame(arrays.counter, tracked, frame_index, arrays.frame_counts)
-            crossing_count, occupant_count, event_count = counts
             for event in arrays.frame_counts.events[:event_count]:
                 stream_totals.add_event(streams, event, frame, time_s)
             for crossing in arrays.frame_counts.crossings[:crossing_count]:

@@ -24,9 +24,8 @@ from dpsplit.protocol.count_messages import (
     CountReport,
     ShapeNames,
 )
+from dpsplit.protocol.replay_messages import MAX_CROSSING_RELEASE_COUNT
 
-# Two sessions that see one crossing date it within this many releases of each other.
-MAX_CROSSING_RELEASE_COUNT = 30
 _MAX_TIME_MS = 2**31 - 1
 _MAX_MINUTE = 2**31 - 2  # the last that a query can select
 _EMPTY_LAYOUT_ID = 0

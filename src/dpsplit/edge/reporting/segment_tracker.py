@@ -5,6 +5,7 @@ import os
 from typing import TypeVar
 
 import numpy as np
+from msgspec import structs
 from numpy.typing import NDArray
 
 from dpsplit.common.child_process import ParentConnection
@@ -47,9 +48,10 @@ class SegmentTracker:
         releases = _build_releases(job, records)
         is_counted = releases.sequences >= segment.first_counted_sequence
         is_counted &= releases.sequences <= segment.last_counted_sequence
+        camera = structs.replace(job.camera, is_in_gap=False)
         self._time_s = float(times_s[0])
         self._feed.run_command(FeedCommand(0.0))
-        self._feed.open_session(_SESSION_ID, job.layout.device_id, job.incarnation, job.camera)
+        self._feed.open_session(_SESSION_ID, job.layout.device_id, job.incarnation, camera)
         self._feed.start_stream(_SESSION_ID, epoch=1)
         self._feed.run_command(FeedCommand(0.0, [job.layout]))
         outputs = []
@@ -60,9 +62,11 @@ class SegmentTracker:
             outputs.append(self._take_output())  # it ends the tracks before a silence
             self._run_releases(job, _slice_releases(releases, start, end), times_s[start:end])
             outputs.append(self._take_output())
-            if is_counted[start]:
-                new_summaries = outputs[-2].summaries + outputs[-1].summaries
-                summaries += map(_remove_samples, new_summaries) if records["is_sent"][start] else new_summaries
+            new_summaries = outputs[-2].summaries + outputs[-1].summaries
+            if is_counted[start] and not records["is_sent"][start]:
+                summaries += new_summaries
+            elif releases.sequences[start] >= segment.first_counted_sequence:  # frames lag, so the tail has the last
+                summaries += map(_remove_samples, new_summaries)
         self._feed.close_sessions([_SESSION_ID])
         outputs.append(self._take_output())
         crossings = _select_items([item for output in outputs for item in output.crossings], job)
@@ -117,7 +121,7 @@ def _select_items(items: list[_Item], job: SegmentJob) -> list[_Item]:
 
 
 def _remove_samples(summary: StreamSummary) -> StreamSummary:
-    """An edge may have added these frames to the mean occupancy. Seconds and maxima can be stored twice."""
+    """Another stream may add these frames to the mean occupancy. Seconds and maxima can be stored twice."""
     summary.observed_frame_count = 0
     for occupancy in summary.occupancies:
         occupancy.total_count = 0

@@ -7,11 +7,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.edge.reporting.edge_feed import SegmentCounted
-from dpsplit.edge.reporting.report_builder import MAX_CROSSING_RELEASE_COUNT
 from dpsplit.protocol.budget_messages import Grant
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.count_messages import CROSSING_DTYPE, REPLAY_EPOCH, STREAM_DTYPE, CountReport, decode_camera
 from dpsplit.protocol.replay_messages import (
+    MAX_CROSSING_RELEASE_COUNT,
     RELEASE_DTYPE,
     REPLAY_SEGMENT,
     REQUEST_REPLAY_PERMIT,
