@@ -40,6 +40,7 @@ _PERMIT_LIFETIME_S = 5.0  # after which it no longer counts against that limit, 
 _MAX_UPLOAD_DURATION_S = 600.0
 _MAX_TRACKER_DELAY_S = 1.0  # beyond which no permit is issued
 _RESTART_DELAY_S = 1.0
+_START_NICENESS = 10
 
 _logger = logging.getLogger(__name__)
 
@@ -69,7 +70,7 @@ class ReplayService:
         while True:
             await self._is_needed.wait()
             try:
-                async with start_child(_run_tracker) as self._child:
+                async with start_child(_run_tracker, niceness=_START_NICENESS) as self._child:
                     async for content in self._child.read_messages():
                         self._resolve_answer(content)
             except (DpsplitError, OSError) as error:

@@ -129,8 +129,11 @@ def _remove_samples(summary: StreamSummary) -> StreamSummary:
 
 
 def run_tracker(parent: ParentConnection) -> None:
-    """Answer each `SegmentJob`, only in the CPU time that no other process needs."""
-    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    """Answer each `SegmentJob`, only in the CPU time that no other process needs.
+
+    The first job loads the compiled code, which would take minutes at that priority on a busy machine.
+    """
     tracker = SegmentTracker()
     for job in parent.read_messages():
         parent.send_message(encode_message(tracker.track_segment(job)))
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
