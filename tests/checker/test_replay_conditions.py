@@ -47,7 +47,7 @@ def record_replay(script, defect=None):
     segment = Segment(1, 1, RELEASE_COUNT, releases.tobytes(), b"".join(payloads))
     repetitions = {"endless replay": [segment], "overlap": [structs.replace(segment, first_counted_sequence=5)]}
     for item in (segment, *repetitions.get(defect, [])):
-        device.record_call(REPLAY_SEGMENT, ReplayRequest(grant, CAMERA, 0, item), ReportPosition(1, 1))
+        device.record_call(REPLAY_SEGMENT, ReplayRequest(grant, CAMERA, 0.0, item), ReportPosition(1, 1))
     incarnation = device.account.incarnation
     edge = ScriptedProcess(script, Role.EDGE, "edge-0")
     edge.recorder.record_event(SegmentCounted(device.name, incarnation, 1, [], [CROSSING_SEQUENCE], []))

@@ -57,7 +57,7 @@ def test_a_gap_is_queued_with_its_handover_in_segments_of_the_original_payloads(
         count = len(segment.read_releases())
         sequences = range(segment.start_sequence, segment.start_sequence + count)
         assert segment.payloads == b"".join(map(build_payload, sequences))
-        assert sequences[0] == segment.first_counted_sequence - 5 * fps
+        assert sequences[0] == segment.first_counted_sequence - 10 * fps
         assert sequences[-1] == segment.last_counted_sequence + fps
         assert count <= MAX_SEGMENT_RELEASE_COUNT
 

@@ -7,6 +7,7 @@ import pytest
 from msgspec import structs
 
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError, UnavailableError
+from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.replay_messages import (
@@ -42,8 +43,10 @@ class ReplayNetwork(RecordingNetwork):
 
 @contextlib.asynccontextmanager
 async def run_camera(directory):
-    async with DetectionCluster(directory).run_servers() as cluster:
-        await cluster.start_server(Role.FEED, cluster.configuration.feed_services[0].name)
+    service = {"name": "feed", "port": next(generate_free_ports())}
+    cluster = DetectionCluster(directory, overrides={"feed_services": [service]}, edge_count=2)
+    async with cluster.run_servers():
+        await cluster.start_server(Role.FEED, "feed")
         await cluster.enroll_device()
         runtime = cluster.deployment.build_runtime(Role.DEVICE, "camera", network=ReplayNetwork())
         async with cluster.run_device(runtime) as camera:
@@ -76,7 +79,7 @@ async def test_a_segment_is_repeated_with_the_same_payloads_until_a_feed_service
         assert describe_segment(first) == describe_segment(second)
         for _, header, payload in network.transmissions:
             assert payload in first.payloads or header.sequence < first.start_sequence
-        await cluster.stop_server(cluster.configuration.feed_services[0].name)
+        await cluster.stop_server("feed")
         network.replays.clear()
         network.lost_response_count = 0
         await camera.detect_until_offloaded()
@@ -85,7 +88,7 @@ async def test_a_segment_is_repeated_with_the_same_payloads_until_a_feed_service
         edge, request = network.replays[0]
         await cluster.stop_server(edge.name)
         assert log.queued_count
-        await cluster.start_server(Role.FEED, cluster.configuration.feed_services[0].name)
+        await cluster.start_server(Role.FEED, "feed")
         await wait_until(lambda: not log.queued_count, TIMEOUT_S)
         other_segments = [describe_segment(item.segment) for other, item in network.replays if other != edge]
         assert describe_segment(request.segment) in other_segments

@@ -90,9 +90,11 @@ class RunningDevice:
 
 
 class DetectionCluster:
-    def __init__(self, directory, *, round_settings=None, **table_options):
+    def __init__(self, directory, *, round_settings=None, overrides=None, **table_options):
         self.deployment = Deployment(
-            directory, overrides={"rounds": round_settings or _DEFAULT_ROUND_SETTINGS}, **table_options
+            directory,
+            overrides={"rounds": round_settings or _DEFAULT_ROUND_SETTINGS} | (overrides or {}),
+            **table_options,
         )
         self.configuration = self.deployment.configuration
         self._servers = {}

@@ -41,6 +41,7 @@ _LEASE_RETRY_DELAY_S = 5.0
 _LOST_LEASE_S = budget_messages.MAX_GRANT_S + 5.0  # with a margin for the rates of the clocks
 # A restore skips at least 60 version numbers. Every device then opens a new run, so their calls are spread.
 _MIN_RESTORE_VERSION_GAP, _RESTORE_RENEWAL_SPREAD_S = 30, 60.0
+_RETURN_RETRY_SPREAD_S = 20.0
 _CLOSE_TIMEOUT_S = 1.0
 _WRITE_TIMEOUT_S = 3.0
 _MAX_RENEWAL_ADVANCE_FRACTION = 0.25
@@ -126,6 +127,7 @@ class AccountLink:
                 self._frame_limit = max(self._frame_limit, int(read_small_file(path)))
         self._spend_record = SpendRecord(runtime, "feature")
         self._is_low = asyncio.Event()
+        self._has_link_returned = asyncio.Event()
         self._incarnation = 0
         self._first_reservation: _Reservation | None = None  # of the open incarnation, until it is applied
         self._announced_version = 0
@@ -134,6 +136,10 @@ class AccountLink:
 
     def request_reservation(self) -> None:
         self._is_low.set()
+
+    def observe_link_return(self) -> None:
+        """Retry a failed call soon, so that the grant also covers the next dead zone."""
+        asyncio.get_running_loop().call_later(random.uniform(0, _RETURN_RETRY_SPREAD_S), self._has_link_returned.set)
 
     def observe_version(self, version: int) -> None:
         """Renew early if an edge's `version` suggests a restore, which can have lost this run's lease."""
@@ -387,4 +393,5 @@ class AccountLink:
             if failure_count >= len(endpoints):
                 slack_s = self._budget.compute_slack_s(time.monotonic())
                 delay_s = max(delay_s, _RETRY_SLACK_FRACTION * slack_s * random.uniform(0.5, 1))
-            await asyncio.sleep(delay_s)
+            self._has_link_returned.clear()
+            await wait_with_timeout(self._has_link_returned.wait(), delay_s)

@@ -104,7 +104,7 @@ class Driver:
             camera=camera.build_description(runtime.configuration.privacy),
             machine=self.machine,
             handle_input=self.handle_input,
-            on_session=lambda: self.trainer.observe_edge_change(),
+            on_session=self._follow_session,
             request_grant=lambda: self._account.request_reservation(),
         )
         self._replay = ReplayLink(
@@ -261,6 +261,11 @@ class Driver:
     def _expire_timer(self) -> None:
         timer_s, self._timer_s = self._timer_s, math.inf
         self.handle_input(transitions.TimerExpired(), timer_s)  # the event loop rounds a delay to milliseconds
+
+    def _follow_session(self) -> None:
+        self.trainer.observe_edge_change()
+        if self.machine.sessions.primary is None and self.machine.log.is_unanswered:
+            self._account.observe_link_return()
 
     def _follow_announcement(self, action: transitions.FollowAnnouncement) -> None:
         self.models.observe_version(action.latest_version)

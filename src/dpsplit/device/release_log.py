@@ -27,7 +27,7 @@ from dpsplit.protocol.replay_messages import (
 MAX_QUEUED_S = MAX_GRANT_S
 _SEGMENT_S = 30.0
 # Tracks form during the first, and the smoother needs the second. journal/replay.md compares other values.
-_WARM_UP_S = 5.0
+_WARM_UP_S = 10.0
 _TAIL_S = 1.0
 # Of two overlapping crossings the feed keeps the first. A segment waits until the session's have been reported.
 _REPORT_DELAY_S = 2.0

@@ -57,15 +57,23 @@ class Head:
         )
         self._settings = _build_settings(HeadSettings(), None)  # of the latest batch
 
-    def reset_session(self, session_id: int, *, fps: float, letterbox: Letterbox, first_track_id: int = 0) -> None:
-        """Discard the session's tracks, and the frames that wait for the smoother."""
+    def reset_session(
+        self, session_id: int, *, fps: float, letterbox: Letterbox, first_track_id: int = 0, prior: Array = None
+    ) -> None:
+        """Discard the session's tracks, and the frames that wait for the smoother. `prior` is from `copy_prior`."""
         records.clear_row(self._arrays.sessions, session_id)
         records.clear_row(self._arrays.regions, session_id)
+        if prior is not None:
+            self._arrays.regions[session_id] = prior
         session = self._arrays.sessions[session_id]
         session["history_length"] = _compute_history_length(fps)
         session["picture"], session["fps"] = letterbox.picture_box, fps
         session["next_track_id"], session["mean_interval_s"] = first_track_id, 1 / fps
         session["status_probabilities"], session["object_count"] = INITIAL_PROBABILITIES, 1
+
+    def copy_prior(self, session_id: int) -> Array:
+        """Return what the session has learned about its scene."""
+        return self._arrays.regions[session_id].copy()
 
     def allocate_session(self, session_id: int, *, fps: float) -> None:
         """Touch the pages of a session that `reset_session` has yet to start, so that their faults delay no release."""

@@ -22,22 +22,25 @@ from dpsplit.edge.reporting.exchange import (
 from dpsplit.edge.reporting.worker_feed import WorkerFeed
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.count_messages import REPLAY_EPOCH
+from dpsplit.tracking.compilation import Array
 
 _SESSION_ID = 0
 _SESSION_IDS = np.array([_SESSION_ID], np.intp)
 # The releases of a chunk share one time. It divides a second, and leaves a crossing's lag within the feed's limit.
 _CHUNK_DURATION_S = 0.25
 _MAX_SILENCE_S = 2.0
+_MAX_PRIOR_COUNT = 4096
 
 _Item = TypeVar("_Item", Crossing, ObjectEvent)
 
 
 class SegmentTracker:
-    """Keeps no state between segments, so every edge gives a segment the same counts."""
+    """A segment needs no other. It starts with the scene prior of its camera's previous one, if this edge had that."""
 
     def __init__(self) -> None:
         self._time_s = 0.0
         self._feed = WorkerFeed(lambda: self._time_s, session_count=1)
+        self._priors: dict[tuple[str, int], Array] = {}  # by device and incarnation, the most recent one last
         self._specs: dict[ModelSpec, ModelSpec] = {}
 
     def track_segment(self, job: SegmentJob) -> FeedOutput:
@@ -52,6 +55,8 @@ class SegmentTracker:
         self._time_s = float(times_s[0])
         self._feed.run_command(FeedCommand(0.0))
         self._feed.open_session(_SESSION_ID, job.layout.device_id, job.incarnation, camera)
+        prior_key = job.layout.device_id, job.incarnation
+        self._feed.set_prior(_SESSION_ID, self._priors.pop(prior_key, None))
         self._feed.start_stream(_SESSION_ID, epoch=1)
         self._feed.run_command(FeedCommand(0.0, [job.layout]))
         outputs = []
@@ -67,6 +72,9 @@ class SegmentTracker:
                 summaries += new_summaries
             elif releases.sequences[start] >= segment.first_counted_sequence:  # frames lag, so the tail has the last
                 summaries += map(_remove_samples, new_summaries)
+        self._priors[prior_key] = self._feed.copy_prior(_SESSION_ID)
+        if len(self._priors) > _MAX_PRIOR_COUNT:
+            del self._priors[next(iter(self._priors))]
         self._feed.close_sessions([_SESSION_ID])
         outputs.append(self._take_output())
         crossings = _select_items([item for output in outputs for item in output.crossings], job)

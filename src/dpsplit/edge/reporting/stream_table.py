@@ -21,6 +21,7 @@ from dpsplit.protocol.camera_layout import MAX_ZONE_COUNT
 from dpsplit.protocol.feed_messages import NetworkName, StreamLiveness, ViewState
 from dpsplit.protocol.messages import CameraDescription
 from dpsplit.protocol.timeliness import Timeliness
+from dpsplit.tracking.compilation import Array
 from dpsplit.tracking.records import MAX_TRACK_COUNT
 from dpsplit.tracking.scene_states import SCENE_STATES
 
@@ -58,6 +59,7 @@ class Stream:
     layout_id: int = 0
     has_liveness: bool = False
     spec: ModelSpec | None = None  # of its newest release
+    prior: Array = None  # of the scene, for its first tracks
 
     @property
     def letterbox(self) -> Letterbox:

@@ -121,14 +121,16 @@ def _build_key(device_id: str, incarnation: int, first_sequence: int) -> str:
 
 
 def summarize_segment(event: SegmentCounted, summary: Summary, *, is_due: bool) -> None:
-    """Every edge finds the same counts in a segment. Near a release that a session had, that may have supplied them."""
+    """Any one edge's counts of a segment are stored. Near a release that a session had, that may have supplied them."""
     key = _build_key(event.device_id, event.incarnation, event.first_sequence)
     sent_sequences = np.append(event.sent_sequences, -math.inf)
     for suffix, sequences in (("", event.crossing_sequences), ("_events", event.event_sequences)):
         summary.add_maximum(f"replay/found{suffix}/{key}", len(sequences))
         distances = abs(np.array(sequences)[:, None] - sent_sequences).min(axis=1)
-        due_count = int((distances > 2 * MAX_CROSSING_RELEASE_COUNT).sum()) if is_due else 0
-        summary.add_maximum(f"replay/due{suffix}/{key}", due_count)
+        due_count = int((distances > 2 * MAX_CROSSING_RELEASE_COUNT).sum())
+        summary.add_maximum(f"replay/due{suffix}/{key}", -due_count)
+    if is_due:
+        summary.add_fact("replay/is_due", key, True)
 
 
 def summarize_stored_times(report: CountReport, time_s: float, record: RunRecord, summary: Summary) -> None:
@@ -151,11 +153,12 @@ def summarize_stored_times(report: CountReport, time_s: float, record: RunRecord
 
 
 def check_fleet_replays(summary: Summary) -> None:
-    """Call this before `feed.check_fleet_feed`, to whose totals it adds each segment's counts once."""
+    """Call this before `feed.check_fleet_feed`, to whose totals it adds each segment's most and fewest counts."""
     for key, count in summary.maxima.items():
         if key.startswith("replay/"):
-            _, name, device_id, *_ = key.split("/")
-            summary.add_total(f"feed/{name}/{device_id}", count)
+            _, name, segment_key = key.split("/", 2)
+            if name.startswith("found") or segment_key in summary.facts.get("replay/is_due", {}):
+                summary.add_total(f"feed/{name}/{segment_key.partition('/')[0]}", abs(count))
     for key, values in summary.facts.get("replay/stored_times", {}).items():
         segment_key = key.rpartition("/")[0]
         knots = summary.facts.get("replay/capture_times", {}).get(segment_key)
