@@ -37,6 +37,7 @@ from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import GET_CALL_KEY
 from dpsplit.protocol.signatures import Signed
 from dpsplit.transport.datagram_server import MAX_QUEUE_TIME_S
+from tests.support.camera_description import CAMERA
 
 FPS = 15
 RELEASE_WAIT_S = 0.025
@@ -246,7 +247,7 @@ class Camera:
         self.link = EdgeLink(
             runtime,
             home_edge=home_edge.name,
-            camera=SimpleNamespace(fps=FPS),
+            camera=CAMERA,
             machine=machine,
             handle_input=self.handle_input,
             on_session=lambda: self.move_times_s.append(fleet.now_s),
