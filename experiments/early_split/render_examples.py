@@ -17,7 +17,7 @@ from dpsplit.detector.background import BackgroundModel, stack_blocks
 from dpsplit.detector.targets import assign_targets
 from dpsplit.pretraining.clips import crop_boxes
 from dpsplit.pretraining.collages import CollageSampler, Photograph, cut_out_objects
-from dpsplit.pretraining.examples import generate_examples, mark_identities
+from dpsplit.pretraining.examples import generate_examples, list_identity_regions, mark_identities
 from dpsplit.pretraining.sources import build_packaged_source
 from dpsplit.scenes.sprites import CLASS_NAMES
 
@@ -65,7 +65,9 @@ def generate_clip(generator, frames, labels):
         yield {
             "image": image,
             "motion": motion,
-            "identities": mark_identities(generator, boxes[is_label], None, CLASS_NAMES),
+            "identities": mark_identities(
+                generator, list_identity_regions(generator, boxes[is_label], None, CLASS_NAMES)
+            ),
             "targets": assign_targets(boxes[is_label], boxes[~is_label & (fractions > 0)]),
         }
 

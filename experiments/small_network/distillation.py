@@ -13,7 +13,7 @@ import torch.nn.functional as F
 from render_examples import OUTPUT_COUNT, ExampleBuffer
 
 from dpsplit.detector.frames import PADDING_VALUE
-from dpsplit.detector.geometry import BOX_VALUE_COUNT, LEVEL_STRIDES, MAX_LOGIT, SIGNED_STEPS, STRIDES, ZERO_CODE
+from dpsplit.detector.geometry import BOX_VALUE_COUNT, MAX_LOGIT, SIGNED_STEPS, ZERO_CODE
 from dpsplit.detector.model import load_model
 from dpsplit.detector.spec import NETWORK_PREFIXES
 from dpsplit.pretraining import loss, objective
@@ -22,15 +22,13 @@ from dpsplit.pretraining.export import load_network
 from dpsplit.pretraining.network import SmallNetwork
 from dpsplit.scenes.sprites import CYCLIST
 
-LOSS_NAMES = ("labels", "teacher", "cyclists", "identity")
+LOSS_NAMES = ("labels", "teacher", "cyclists", "synthetic_pairs", "other_pairs")
 WARM_UP_STEP_COUNT = 60
 REPORT_INTERVAL_S = 30
 NEAR_HEIGHTS = (25, 45)  # of a box, over which the penalty rises to its full weight
 DISTANT_RELIEF = 0.9
 MIN_TEACHER_SCORE = 0.1
-# The penalty flattens the logits of near objects. So with pairs, the detection losses see them lower by this much.
-PENALTY_OFFSETS = torch.zeros(OUTPUT_COUNT, len(STRIDES))
-PENALTY_OFFSETS[BOX_VALUE_COUNT:] = torch.tensor(np.interp(STRIDES[:, 0], LEVEL_STRIDES, (0, 0.1, 0.3)))
+SYNTHETIC_PAIR_DIVISOR = 3  # the first of this many parts of the pairs are synthetic
 # Most of the teacher's background is below the int8 range. At the limit itself, it would add up to 30 objects a frame.
 SATURATED_LOGIT_SHIFT = 2
 AVERAGE_WEIGHT = 0.01  # of a step in the moving average of the weights
@@ -45,10 +43,10 @@ def build_parser(description):
     parser.add_argument("checkpoint", type=Path)
     parser.add_argument("--seconds", type=float, required=True, help="the length of the schedule")
     parser.add_argument("--rates", type=float, nargs=2, default=(2e-3, 0), help="at the start and at the end")
-    parser.add_argument("--loss-weights", type=float, nargs=4, default=(0.5, 0.5, 0.25, 0), metavar=LOSS_NAMES)
+    parser.add_argument("--loss-weights", type=float, nargs=5, default=(0.5, 0.5, 0.25, 0, 0), metavar=LOSS_NAMES)
     parser.add_argument("--batch-size", type=int, default=8, help="examples of one gradient")
     parser.add_argument("--pair-count", type=int, default=0, help="of them that run again with other faces")
-    parser.add_argument("--synthetic-directory", type=Path, help="a buffer that supplies half of the pairs")
+    parser.add_argument("--synthetic-directory", type=Path, help="a buffer that supplies a third of the pairs")
     return parser
 
 
@@ -80,7 +78,7 @@ class Schedule:
             print(
                 f"{elapsed_s:.0f} s, {self.step_count} steps, {self.example_count:.0f} examples,",
                 f"{self.buffer.added_count[0]} rendered:",
-                *(f"{name} {value:.2f}" for name, value in zip(LOSS_NAMES, means.tolist(), strict=True)),
+                *(f"{name} {value:.3f}" for name, value in zip(LOSS_NAMES, means.tolist(), strict=True)),
                 flush=True,
             )
             if not means.isfinite().all():
@@ -148,14 +146,14 @@ def open_buffers(arguments):
     """Return the buffer of each example of a batch. The synthetic examples are the first, and so among the pairs."""
     buffers = [ExampleBuffer(arguments.buffer_directory)] * arguments.batch_size
     if arguments.synthetic_directory:
-        count = arguments.pair_count // 2
+        count = arguments.pair_count // SYNTHETIC_PAIR_DIVISOR
         buffers[:count] = [ExampleBuffer(arguments.synthetic_directory)] * count
     return buffers
 
 
 def sample_batch(buffers, generator, pair_count):
     """Return examples, and then the first `pair_count` with other faces and plates. Every second one is mirrored."""
-    examples = [buffer.sample_example(generator) for buffer in buffers]
+    examples = [buffer.sample_example(generator, row < pair_count) for row, buffer in enumerate(buffers)]
     teacher, targets = (np.array([example[name] for example in examples]) for name in ("teacher", "targets"))
     teacher = (teacher - np.float32(ZERO_CODE)) * np.float32(MAX_LOGIT / SIGNED_STEPS)
     logits = teacher[:, BOX_VALUE_COUNT:]
@@ -208,15 +206,16 @@ def compute_identity_losses(predictions, others, teacher):
 def score_predictions(predictions, targets, teacher):
     originals, others = predictions.tensor_split([len(targets)])
     pair_count = len(others)
+    pair_losses = [predictions.new_zeros(1)] * 2
     if pair_count:
         identity_losses = compute_identity_losses(originals[:pair_count], others, teacher[:pair_count])
-        predictions = predictions - PENALTY_OFFSETS.to(predictions.device)
+        pair_losses = identity_losses.tensor_split([pair_count // SYNTHETIC_PAIR_DIVISOR])
         targets, teacher = (torch.cat([values, values[:pair_count]]) for values in (targets, teacher))
     losses = (
         loss.compute_detection_losses(predictions, targets),
         loss.compute_distillation_losses(predictions, teacher),
         compute_cyclist_losses(predictions, targets),
-        identity_losses if pair_count else predictions.new_zeros(1),
+        *pair_losses,
     )
     return torch.stack([values.mean() for values in losses])
 

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import cv2
 import numpy as np
-import torch
+from identity_pairs import IdentityPainter
 from pack_photographs import read_photographs
 
 from dpsplit.common.child_process import set_parent_death_signal
@@ -21,10 +21,9 @@ from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_model
 from dpsplit.detector.network import INPUT_SHAPES
 from dpsplit.detector.targets import TARGET_SIZE
-from dpsplit.pretraining import objective
 from dpsplit.pretraining.clips import sample_synthetic_clip
 from dpsplit.pretraining.collages import build_collage_sampler
-from dpsplit.pretraining.examples import generate_examples
+from dpsplit.pretraining.examples import observe_clip
 from dpsplit.pretraining.sources import build_packaged_source
 from dpsplit.scenes.sprites import CLASS_NAMES, CYCLIST, PEDESTRIAN
 
@@ -33,6 +32,8 @@ OUTPUT_COUNT = BOX_VALUE_COUNT + len(CLASS_NAMES)
 FIELDS = {
     prefix + name: (np.uint8, shape[1:]) for prefix in ("", "other_") for name, shape in INPUT_SHAPES["small"].items()
 } | {"targets": (np.float16, (TARGET_SIZE, len(CENTERS))), "teacher": (np.uint8, (OUTPUT_COUNT, len(CENTERS)))}
+FIELDS["is_pair"] = (np.bool_, ())
+PAIR_PROBABILITY = 0.35
 AVERAGED_PROBABILITY = 0.4  # of an image that is reduced by averaging, and not by sampling
 MIN_CROWD_SIZE = 6
 CROWD_WEIGHT = 3  # how much more often a photograph with a crowd is drawn
@@ -59,14 +60,17 @@ class ExampleBuffer:
             self.arrays[name][self.added_count[0] % self.capacity] = array
         self.added_count += 1
 
-    def sample_example(self, generator):
-        index = generator.integers(min(self.added_count[0], self.capacity))
+    def sample_example(self, generator, is_pair):
+        """Return a pair, or else an example without pasted heads."""
+        while True:
+            index = generator.integers(min(self.added_count[0], self.capacity))
+            if self.arrays["is_pair"][index] == is_pair:
+                break
         return {name: array[index] for name, array in self.arrays.items()}
 
 
-def build_source(path):
+def build_source(path, photographs):
     """Return the packaged mixture with more collages and crowds. Pasted cyclists have weigh_cyclists.py's weights."""
-    photographs = read_photographs(path)
     sampler = build_collage_sampler(photographs)
     crowds = [entry for entry in photographs if np.count_nonzero(entry.labels[:, 0] == PEDESTRIAN) >= MIN_CROWD_SIZE]
     sampler._photographs += crowds * (CROWD_WEIGHT - 1)
@@ -76,28 +80,33 @@ def build_source(path):
     return lambda generator: (sampler.sample_clip if generator.random() < COLLAGE_PROBABILITY else source)(generator)
 
 
-def convert_example(example, teacher, generator):
-    image, motion = example["image"], example["motion"]
-    (codes,) = teacher.run(None, {"image": stack_blocks(image)[None], "motion": stack_blocks(motion)[None]})
-    if generator.random() < AVERAGED_PROBABILITY:
-        image = np.array([cv2.resize(plane, None, None, 0.5, 0.5, cv2.INTER_AREA) for plane in image])
-    else:
-        image = np.ascontiguousarray(image[:, ::2, ::2])
-    tensors = (torch.from_numpy(planes)[None].float() for planes in (image, motion, example["identities"]))
-    others = [planes[0].round().byte().contiguous().numpy() for planes in objective.repaint_identities(*tensors)]
-    inputs = dict(zip(FIELDS, map(stack_blocks, (image, motion, *others)), strict=False))
-    return inputs | {"targets": example["targets"], "teacher": codes[0, :, :OUTPUT_COUNT].T}
+def convert_frame(frame, painter, pair_probability, teacher, generator):
+    is_pair = generator.random() < pair_probability
+    versions = painter.paint_pair(generator, frame) if is_pair else [(frame.image, stack_blocks(frame.motion))]
+    image, motion = versions[0]
+    (codes,) = teacher.run(None, {"image": stack_blocks(image)[None], "motion": motion[None]})
+    is_averaged = generator.random() < AVERAGED_PROBABILITY
+
+    def reduce_image(planes):
+        if is_averaged:
+            return np.array([cv2.resize(plane, None, None, 0.5, 0.5, cv2.INTER_AREA) for plane in planes])
+        return np.ascontiguousarray(planes[:, ::2, ::2])
+
+    example = {"targets": frame.targets, "teacher": codes[0, :, :OUTPUT_COUNT].T, "is_pair": is_pair}
+    for prefix, (image, motion) in zip(("", "other_"), versions, strict=False):
+        example |= {f"{prefix}image": stack_blocks(reduce_image(image)), f"{prefix}motion": motion}
+    return example
 
 
-def run_renderer(source, model, buffer, lock):
+def run_renderer(source, painter, pair_probability, model, buffer, lock):
     set_parent_death_signal(signal.SIGKILL)
-    torch.seed()
     generator = np.random.default_rng()
     teacher = load_graphs().load_network_session(model, "large")
-    for example in generate_examples(source, generator):
-        converted = convert_example(example, teacher, generator)
-        with lock:
-            buffer.add_example(converted)
+    while True:
+        for frame in observe_clip(generator, source(generator), CLASS_NAMES):
+            example = convert_frame(frame, painter, pair_probability, teacher, generator)
+            with lock:
+                buffer.add_example(example)
 
 
 def main():
@@ -110,13 +119,14 @@ def main():
     parser.add_argument("--synthetic", action="store_true", help="render only the simulator's scenes")
     arguments = parser.parse_args()
     cv2.setNumThreads(1)
-    torch.set_num_threads(1)
     arguments.buffer_directory.mkdir(parents=True, exist_ok=True)
     context = multiprocessing.get_context("fork")
     model = load_model(arguments.teacher).select_network("large")
     buffer = ExampleBuffer(arguments.buffer_directory, arguments.capacity)
-    source = sample_synthetic_clip if arguments.synthetic else build_source(arguments.photographs)
-    shared = (source, model, buffer, context.Lock())
+    photographs = read_photographs(arguments.photographs)
+    source = sample_synthetic_clip if arguments.synthetic else build_source(arguments.photographs, photographs)
+    painter = IdentityPainter(photographs, synthetic_probability=0.8 if arguments.synthetic else 0.1)
+    shared = (source, painter, 1 if arguments.synthetic else PAIR_PROBABILITY, model, buffer, context.Lock())
     for _ in range(arguments.processes):
         context.Process(target=run_renderer, args=shared).start()
 

@@ -6,6 +6,7 @@ from pathlib import Path
 import numpy as np
 from distillation import load_checkpoint
 from msgspec.structs import replace
+from pack_photographs import read_photographs
 from render_examples import build_source
 
 from dpsplit.detector.graphs import load_graphs
@@ -27,7 +28,8 @@ if arguments.photographs is None:
     network.disable_unused_classes(len(spec.class_names))
     model = build_model(extract_weights([network]), spec, {})
 else:
-    model = finish_model([network], spec, load_graphs(), build_source(arguments.photographs))
+    source = build_source(arguments.photographs, read_photographs(arguments.photographs))
+    model = finish_model([network], spec, load_graphs(), source)
     model = join_networks([initial_model.select_network("large"), model])
 arguments.output.write_bytes(model.content)
 print(f"{len(model.content):,} bytes, {np.size(model.get_trainable_vector()):,} coefficients")

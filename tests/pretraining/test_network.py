@@ -17,7 +17,7 @@ from dpsplit.pretraining.arithmetic import LOGIT_RANGE, Arithmetic
 from dpsplit.pretraining.clips import sample_street_clip, sample_synthetic_clip
 from dpsplit.pretraining.collages import Photograph, build_collage_sampler, cut_out_objects, cut_out_portraits
 from dpsplit.pretraining.depthwise import convolve_depthwise
-from dpsplit.pretraining.examples import build_examples, mark_identities
+from dpsplit.pretraining.examples import build_examples, list_identity_regions, mark_identities
 from dpsplit.pretraining.export import load_network
 from dpsplit.pretraining.loss import compute_distillation_losses
 from dpsplit.pretraining.network import NETWORK_TYPES, LargeNetwork, SmallNetwork, convert_codes
@@ -161,5 +161,8 @@ def test_near_person_is_cut_out_and_the_whole_head_is_marked():
     labels = np.array([[0, 160, 160, 352, 384]], np.float32)
     (portrait,) = cut_out_portraits([Photograph(np.zeros((384, 512, 3), np.uint8), labels, NO_BOXES, instances)])
     assert portrait.shape == (224, 192, 4)
-    masks = [mark_identities(np.random.default_rng(seed), labels / 2, instances, CLASS_NAMES) for seed in range(8)]
+    generators = map(np.random.default_rng, range(8))
+    masks = [
+        mark_identities(each, list_identity_regions(each, labels / 2, instances, CLASS_NAMES)) for each in generators
+    ]
     assert np.mean([mask[80:135, 108:148] for mask in masks]) > 0.8

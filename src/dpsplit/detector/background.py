@@ -31,6 +31,11 @@ class BackgroundModel:
         self._median = self._previous_frame = self._samples[0]
         self._start_s = self._last_match_s = self._view_check_s = 0.0
 
+    @property
+    def median(self) -> Pixels:
+        """The background's planes, uint8[3, 192, 256]."""
+        return self._median
+
     def skip_frame(self, frame: Pixels) -> None:
         """Add a frame on which the network does not run. It is only the previous frame of the next one."""
         self._previous_frame = frame

@@ -2,13 +2,13 @@
 
 import functools
 from collections.abc import Iterator, Sequence
-from typing import TypeAlias
+from typing import NamedTuple, TypeAlias
 
 import cv2
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.detector.background import BackgroundModel
+from dpsplit.detector.background import BackgroundModel, reduce_frame
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_RATE_HZ, FRAME_WIDTH, INPUT_SCALE, PADDING_VALUE, Boxes, Pixels
 from dpsplit.detector.targets import assign_targets
 from dpsplit.detector.view import CameraView
@@ -24,6 +24,27 @@ _MIN_FRACTION_IN_VIEW = 0.35
 _SUBPIXEL_BITS = 3
 _MIN_NEAR_HEIGHT = 40  # of a person whose head is measured in the mask, in box coordinates
 _HEAD_ASPECT = 1.3  # height / width
+
+
+class IdentityRegion(NamedTuple):
+    """The ellipse of a likely head or plate, in box coordinates."""
+
+    is_plate: bool
+    x: float
+    y: float
+    half_width: float
+    half_height: float
+
+
+class ObservedFrame(NamedTuple):
+    """The planes of a warped frame. `previous` and `background` are in box coordinates, and gave its `motion`."""
+
+    image: Pixels
+    previous: Pixels
+    background: Pixels
+    motion: Pixels
+    identity_regions: list[IdentityRegion]
+    targets: NDArray[np.float32]
 
 
 @functools.cache
@@ -48,25 +69,19 @@ def _measure_head_height(instances: Pixels, number: int, top: float, estimate: f
     return estimate
 
 
-def mark_identities(
+def list_identity_regions(
     generator: np.random.Generator, labels: Boxes, instances: Pixels | None, class_names: Sequence[str]
-) -> Pixels:
-    """Return a mask in box coordinates of the likely heads and plates. An object of a custom class may have both.
-
-    It also marks areas elsewhere, so that a repainted area is no sign of an object.
-    """
-    mask = np.zeros((FRAME_HEIGHT, FRAME_WIDTH), np.uint8)
-    ellipses = [
-        (*generator.uniform(0, mask.shape[::-1]), *generator.uniform(1, 1.4, 2) * 9 ** generator.random())
-        for _ in range(3)
-    ]
+) -> list[IdentityRegion]:
+    """Return the likely heads and plates. An object of a custom class may have both."""
+    regions = []
     for number, (class_index, left, top, right, bottom) in enumerate(labels.tolist(), 1):
         x, width, height = (left + right) / 2, right - left, bottom - top
         name = class_names[int(class_index)].casefold()
         if name not in (CLASS_NAMES[PEDESTRIAN], CLASS_NAMES[CYCLIST]):
             plate_x = x + width * generator.uniform(-0.42, 0.42) * (generator.random() < 0.5)
             radius = min(width, height) * generator.uniform(0.13, 0.24)
-            ellipses.append((plate_x, top + height * generator.normal(0.72, 0.04), radius, 0.45 * radius))
+            plate_y = top + height * generator.normal(0.72, 0.04)
+            regions.append(IdentityRegion(True, plate_x, plate_y, radius, 0.45 * radius))
         if name != CLASS_NAMES[VEHICLE]:
             is_cyclist = name == CLASS_NAMES[CYCLIST]
             # A wide box has only the upper part of a person.
@@ -79,7 +94,18 @@ def mark_identities(
                 rows = instances[round(top * INPUT_SCALE) : round((top + 0.7 * size) * INPUT_SCALE) + 1]
                 columns = np.nonzero(rows == number)[1]
                 x = (columns.mean() + 0.5) / INPUT_SCALE if len(columns) else x
-            ellipses.append((x + generator.normal(0, 0.07 * size), top + 0.47 * size, half_width, 0.56 * size))
+            x += generator.normal(0, 0.07 * size)
+            regions.append(IdentityRegion(False, x, top + 0.47 * size, half_width, 0.56 * size))
+    return regions
+
+
+def mark_identities(generator: np.random.Generator, regions: Sequence[IdentityRegion]) -> Pixels:
+    """Return a mask of `regions` and of areas elsewhere, so that a repainted area is no sign of an object."""
+    mask = np.zeros((FRAME_HEIGHT, FRAME_WIDTH), np.uint8)
+    ellipses = [region[1:] for region in regions] + [
+        (*generator.uniform(0, mask.shape[::-1]), *generator.uniform(1, 1.4, 2) * 9 ** generator.random())
+        for _ in range(3)
+    ]
     for x, y, *radii in ellipses:
         if min(x, y) < 0:
             continue
@@ -91,8 +117,10 @@ def mark_identities(
     return mask
 
 
-def build_examples(generator: np.random.Generator, clip: TrainingClip, class_names: Sequence[str]) -> Iterator[Example]:
-    """Yield one example for each pair of `clip`."""
+def observe_clip(
+    generator: np.random.Generator, clip: TrainingClip, class_names: Sequence[str]
+) -> Iterator[ObservedFrame]:
+    """Yield one frame for each pair of `clip`."""
     warp, bounds = _get_warp(int(generator.integers(-3, _WARP_COUNT).clip(0))), _sample_bounds(generator)
     left, top, right, bottom = (INPUT_SCALE * bound for bound in bounds)
     # A source with fewer pixels than the input is enlarged by repeating pixels.
@@ -111,16 +139,25 @@ def build_examples(generator: np.random.Generator, clip: TrainingClip, class_nam
         observe_frame(pixels, index * _HISTORY_INTERVAL_S)
     timestamp_s = (len(clip.history) - 1) * _HISTORY_INTERVAL_S  # Frames at this time do not enter the background.
     for previous_pixels, frame in clip.pairs:
-        observe_frame(previous_pixels, timestamp_s)
+        previous, _ = observe_frame(previous_pixels, timestamp_s)
         image, motion = observe_frame(frame.pixels, timestamp_s)
         boxes, fractions = crop_boxes(np.concatenate([frame.labels, frame.ignore_regions]), bounds)
         is_label = (fractions > _MIN_FRACTION_IN_VIEW) & (np.arange(len(boxes)) < len(frame.labels))
-        yield {
-            "image": image,
-            "motion": motion,
-            "identities": mark_identities(generator, frame.labels, clip.instances, class_names),
-            "targets": assign_targets(boxes[is_label], boxes[~is_label & (fractions > 0)]),
-        }
+        yield ObservedFrame(
+            image,
+            reduce_frame(previous.transpose(1, 2, 0)),
+            background.median,
+            motion,
+            list_identity_regions(generator, frame.labels, clip.instances, class_names),
+            assign_targets(boxes[is_label], boxes[~is_label & (fractions > 0)]),
+        )
+
+
+def build_examples(generator: np.random.Generator, clip: TrainingClip, class_names: Sequence[str]) -> Iterator[Example]:
+    """Yield one example for each pair of `clip`."""
+    for frame in observe_clip(generator, clip, class_names):
+        identities = mark_identities(generator, frame.identity_regions)
+        yield {"image": frame.image, "motion": frame.motion, "identities": identities, "targets": frame.targets}
 
 
 def generate_examples(
