@@ -152,7 +152,7 @@ async def start_relay(directory: Path, round_trip_s: float) -> None:
 
 async def run_benchmark(path: Path, arguments: argparse.Namespace) -> dict[str, object]:
     source = ("-stream_loop", -1, "-i", arguments.video) if arguments.video else ("-f", "lavfi", "-i", "testsrc")
-    encoding = ("-pix_fmt", "yuv420p", "-preset", "veryfast", "-bf", 0, "-g", 2 * FPS)
+    encoding = ("-pix_fmt", "yuv420p", "-preset", "veryfast", "-bf", 0, "-g", arguments.keyframe_interval_s * FPS)
     duration_s = arguments.settle_s + arguments.duration_s + 30
     run_ffmpeg(*source, "-t", duration_s, "-r", FPS, "-s", arguments.size, *encoding, path)
     report = measure_stages_ms(path, "small" if arguments.network == "small" else "large")
@@ -169,6 +169,7 @@ def main() -> None:
     parser.add_argument("--json", action="store_true", help="print one JSON object on stdout")
     parser.add_argument("--video", type=Path, help="footage to stream; by default a test pattern")
     parser.add_argument("--size", default="640x360")
+    parser.add_argument("--keyframe-interval-s", type=int, default=2)
     parser.add_argument("--duration-s", type=float, default=60)
     parser.add_argument("--settle-s", type=float, default=10, help="unmeasured time after the quota's start")
     parser.add_argument("--round-trip-ms", type=float, default=0)

@@ -10,7 +10,7 @@ from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView
 from dpsplit.device.frame_processor import FrameProcessor
 from dpsplit.device.frames import Frame
-from dpsplit.device.network_pacer import MAX_STRIDE, NetworkPacer
+from dpsplit.device.network_pacer import MAX_STRIDE, NetworkPacer, Verdict
 from dpsplit.device.network_selector import NetworkSelector
 from dpsplit.device.training_data import UpdateSource
 from dpsplit.privacy.emission import encode_objects
@@ -79,7 +79,9 @@ def run_board(network_s, delays_s, shift_s=0.003, has_one_core=False):
         schedule.add_idle_time(max(0, arrived_at_s - free_at_s))
         free_at_s = max(free_at_s, arrived_at_s)
         if schedule.admit_frame(index / 15, free_at_s, arrived_at_s=arrived_at_s) is not None:
-            is_admitted = pacer.admit_frame(schedule.source_time_s, schedule.assignment.busy_s)
+            is_admitted = pacer.judge_frame(schedule.source_time_s, schedule.assignment.busy_s) is Verdict.DETECT
+            if is_admitted:
+                pacer.record_detection(network_s - shift_s)
             rows.append((is_admitted, free_at_s - arrived_at_s))
             free_at_s += network_s if is_admitted else shift_s
     admitted, backlogs_s = np.transpose(rows[-300:])
@@ -92,9 +94,46 @@ def test_slow_board_skips_the_network_and_keeps_up(network_s, expected_share):
     assert share == pytest.approx(expected_share, abs=0.02) and backlog_s < max(network_s, 0.01)
 
 
-@pytest.mark.parametrize(("network_s", "expected_share"), [(0.035, 1), (0.05, 0.22)])
-def test_saturated_single_core_leaves_time_for_the_link(network_s, expected_share):
-    assert run_board(network_s, 0, shift_s=0.02, has_one_core=True)[0] == pytest.approx(expected_share, abs=0.02)
+@pytest.mark.parametrize(
+    ("network_s", "shift_s", "expected_share"), [(0.035, 0.01, 1), (0.035, 0.02, 0.67), (0.05, 0.02, 0.33)]
+)
+def test_saturated_single_core_leaves_time_for_the_link(network_s, shift_s, expected_share):
+    assert run_board(network_s, 0, shift_s=shift_s, has_one_core=True)[0] == pytest.approx(expected_share, abs=0.02)
+
+
+def list_skipped_indexes(busy_times_s, remaining_times_s, keyframe_interval=30):
+    """A detection takes 20 ms."""
+    pacer = NetworkPacer()
+    for _ in range(5):
+        pacer.record_detection(0.02)
+    verdicts = [
+        pacer.judge_frame(index / 15, busy_s, remaining_s=remaining_s, is_keyframe=index % keyframe_interval == 0)
+        for index, (busy_s, remaining_s) in enumerate(np.broadcast(np.resize(busy_times_s, 90), remaining_times_s))
+    ]
+    return [index for index, verdict in enumerate(verdicts) if verdict is not Verdict.DETECT]
+
+
+@pytest.mark.parametrize(
+    ("remaining_s", "keyframe_interval", "expected_indexes"),
+    [(0.07, 30, []), (0.05, 30, [30, 60]), (-0.01, 30, [30, 60]), (0.05, 6, []), (0.05, 1, [])],
+)
+def test_only_a_rare_keyframe_with_little_time_skips_the_network(remaining_s, keyframe_interval, expected_indexes):
+    assert list_skipped_indexes(0.025, remaining_s, keyframe_interval) == expected_indexes
+
+
+def test_late_frames_skip_the_network_only_behind_a_slow_decoder():
+    remaining_times_s = np.full(90, 0.03)
+    remaining_times_s[40:43] = 0.01
+    busy_times_s = np.full(90, 0.04)
+    assert list_skipped_indexes(busy_times_s, remaining_times_s, 100) == []
+    busy_times_s[40] = 0.12
+    assert list_skipped_indexes(busy_times_s, remaining_times_s, 100) == [40, 41, 42]
+
+
+@pytest.mark.parametrize(("remaining_s", "expected_stride"), [(0.03, 6), (0.01, MAX_STRIDE)])
+def test_overloaded_board_prefers_a_timely_frame_for_the_network(remaining_s, expected_stride):
+    detected_indexes = sorted(set(range(40, 90)) - set(list_skipped_indexes(0.06, remaining_s)))
+    assert set(np.diff(detected_indexes)) == {expected_stride}
 
 
 @pytest.mark.parametrize("delay_s", [0.1, 0.5, 1.5])

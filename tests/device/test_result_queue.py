@@ -51,7 +51,7 @@ class Camera:
     def start_slot(self, index, *, is_missed=False, reason=None):
         outcome = DeliverResult(index, reason or Reason.TIMEOUT, None, 1, None if reason else index + 1, 1)
         self.queue.handle_slot(
-            SlotStarted(outcome, self.now_s, MODEL.digest, None if is_missed else index, is_missed, ())
+            SlotStarted(outcome, self.now_s, MODEL.digest, None if is_missed else index, is_missed, self.now_s)
         )
 
     def deliver_reply(self, index):

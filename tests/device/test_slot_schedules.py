@@ -468,3 +468,12 @@ def test_wait_leaves_time_for_the_results_of_a_cores_other_cameras():
     assert shared.wait_s == single.wait_s
     assert single.max_wait_s - shared.max_wait_s == pytest.approx(0.0045)
     assert shared_timeout_s - single_timeout_s == pytest.approx(0.0045)
+
+
+@pytest.mark.parametrize(("output_s", "expected_max_wait_s"), [(0.002, 0.066), (0.01, 0.0585)])
+def test_wait_leaves_time_for_a_slow_output(output_s, expected_max_wait_s):
+    timing = LiveTiming()
+    timing.observe_responses([0.08] * 60)
+    timing.observe_output_time(output_s)
+    max_wait_s = timing.observe_frame(SlotAssignment(Slot(0, 0), (), 0), 0.03).max_wait_s
+    assert max_wait_s == pytest.approx(expected_max_wait_s)

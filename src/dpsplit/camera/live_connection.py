@@ -133,11 +133,12 @@ class _RtspConnection(LiveConnection):
                     warn_at_s = time.monotonic() + _LOSS_MESSAGE_INTERVAL_S
                 for each in frames:
                     check_frame_size(self._source, each.frame.width, each.frame.height)
+                if unit.headers or unit.is_keyframe or not has_frame:  # only these can activate another SPS
+                    self.stated_fps = float(decoder.context.framerate)
+                    self._pixel_aspect_ratio = float(decoder.context.sample_aspect_ratio or 1)
                 has_frame |= bool(frames)
                 if unit.is_keyframe and not has_frame and decoder.parameters:
                     check_frame_size(self._source, decoder.parameters.width, decoder.parameters.height)
-                self.stated_fps = float(decoder.context.framerate)
-                self._pixel_aspect_ratio = float(decoder.context.sample_aspect_ratio or 1)
                 self._idle_s = self._client.idle_s
                 self._is_reordered = decoder.is_reordered
                 yield unit.stamp, frames

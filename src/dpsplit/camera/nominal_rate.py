@@ -1,10 +1,13 @@
-"""A live source's frame rate, from the timestamps that it has sent. No arrival time enters this module."""
+"""A live source's frame rate, from the timestamps that it has sent. No arrival time enters this module.
 
+It uses lists, since each NumPy function takes longer to reach the caches than these few values take in Python.
+"""
+
+import bisect
 import collections
+import itertools
+import math
 from typing import NamedTuple
-
-import numpy as np
-from numpy.typing import NDArray
 
 MIN_STEP_S = 0.002  # a muxer may add one tick to a repeated timestamp
 _MAX_STEP_S = 5.0  # a longer one is a stall or a jump
@@ -52,15 +55,21 @@ class _Estimate(NamedTuple):
         return rounded_s if abs(rounded_s - self.interval_s) <= self.error_s else self.interval_s
 
 
-def remove_gaps(intervals_s: NDArray[np.float64], usual_s: float) -> NDArray[np.float64]:
+def compute_deviation(values: list[float]) -> float:
+    mean = sum(values) / len(values)
+    return math.dist(values, [mean] * len(values)) / math.sqrt(len(values))
+
+
+def remove_gaps(intervals_s: list[float], usual_s: float) -> list[float]:
     """A lost frame leaves a gap. The long intervals of frames that come in bursts are no gaps."""
-    has_bursts = np.count_nonzero(intervals_s < usual_s / 4) > len(intervals_s) / 4
-    return intervals_s if has_bursts else intervals_s[intervals_s <= _MIN_GAP_FACTOR * usual_s]
+    has_bursts = sum([each < usual_s / 4 for each in intervals_s]) > len(intervals_s) / 4
+    return intervals_s if has_bursts else [each for each in intervals_s if each <= _MIN_GAP_FACTOR * usual_s]
 
 
-def _estimate_interval(intervals_s: NDArray[np.float64]) -> _Estimate:
+def _estimate_interval(intervals_s: list[float]) -> _Estimate:
     """The jitter of successive intervals cancels, so the error of their mean falls with their number."""
-    return _Estimate(float(intervals_s.mean()), _ERROR_DEVIATIONS * float(intervals_s.std()) / len(intervals_s))
+    count = len(intervals_s)
+    return _Estimate(sum(intervals_s) / count, _ERROR_DEVIATIONS * compute_deviation(intervals_s) / count)
 
 
 class NominalRate:
@@ -95,14 +104,17 @@ class NominalRate:
             self._is_final = self.elapsed_s >= _WARM_UP_S
 
     def _update_interval(self) -> None:
-        intervals_s = np.array(self._intervals_s)[::-1]
-        ages_s = intervals_s.cumsum()
-        recent_s = intervals_s[: max(_MIN_WINDOW_COUNT, int(ages_s.searchsorted(_WINDOW_S)))]
-        usual_s = recent_s[recent_s <= 3 * np.sort(recent_s)[len(recent_s) * 3 // 4]].mean()
+        intervals_s = [*reversed(self._intervals_s)]
+        ages_s = [*itertools.accumulate(intervals_s)]
+        recent_s = intervals_s[: max(_MIN_WINDOW_COUNT, bisect.bisect_left(ages_s, _WINDOW_S))]
+        sorted_s = sorted(recent_s)
+        del sorted_s[bisect.bisect(sorted_s, 3 * sorted_s[len(sorted_s) * 3 // 4]) :]
+        usual_s = sum(sorted_s) / len(sorted_s)
         previous = self._estimate
         estimate = _estimate_interval(remove_gaps(recent_s, usual_s))
         if not (self._is_final and estimate.is_consistent(self.interval_s)):
-            estimate = self._estimate_full_rate(intervals_s[: ages_s.searchsorted(_RATE_HOLD_S) + 1]) or estimate
+            held_count = bisect.bisect_left(ages_s, _RATE_HOLD_S) + 1
+            estimate = self._estimate_full_rate(intervals_s[:held_count]) or estimate
         self._estimate = estimate
         self.is_confirmed = self._is_final and estimate.is_consistent(self.interval_s)
         is_steady = previous.is_consistent(estimate.interval_s) and estimate.is_consistent(previous.interval_s)
@@ -110,9 +122,11 @@ class NominalRate:
             self.interval_s = estimate.round_interval_s()
             self.is_confirmed = True
 
-    def _estimate_full_rate(self, intervals_s: NDArray[np.float64]) -> _Estimate | None:
+    def _estimate_full_rate(self, intervals_s: list[float]) -> _Estimate | None:
         """Return the interval of a source that omits frames, if all intervals are multiples of one."""
-        estimate = _estimate_interval(intervals_s[intervals_s < _MIN_GAP_FACTOR * intervals_s.min()])
-        ratios = intervals_s / estimate.interval_s
-        has_multiples = ratios.max() > _MIN_GAP_FACTOR and np.abs(ratios - ratios.round()).max() < _MAX_MULTIPLE_ERROR
+        min_gap_s = _MIN_GAP_FACTOR * min(intervals_s)
+        estimate = _estimate_interval([each for each in intervals_s if each < min_gap_s])
+        ratios = [each / estimate.interval_s for each in intervals_s]
+        max_error = max(abs(ratio - round(ratio)) for ratio in ratios)
+        has_multiples = max(ratios) > _MIN_GAP_FACTOR and max_error < _MAX_MULTIPLE_ERROR
         return estimate if has_multiples and estimate.interval_s * self.max_held_fps >= 1 else None

@@ -1,5 +1,6 @@
 """A decoded frame with its geometry, as YUV planes for the detector or as RGB for a person."""
 
+import functools
 from typing import NamedTuple
 
 import av
@@ -16,6 +17,8 @@ _ROWS_REVERSED = 2
 _COLUMNS_REVERSED = 4
 _YUV_FORMAT_NAMES = ("yuv420p", "yuvj420p", "yuv422p", "yuvj422p", "yuv444p", "yuvj444p")
 
+_get_letterbox = functools.lru_cache(maxsize=32)(Letterbox)
+
 
 class Picture(NamedTuple):
     frame: av.VideoFrame  # as stored, not upright
@@ -29,7 +32,7 @@ class Picture(NamedTuple):
         format_name = frame.format.name
         if format_name not in _YUV_FORMAT_NAMES:
             return PlanarImage.from_rgb(self.to_rgb())
-        luma, blue, red = (self._turn_upright(_view_plane(plane)) for plane in frame.planes)
+        luma, blue, red = map(self._turn_upright, map(_view_plane, frame.planes))
         is_full_range = frame.color_range == ColorRange.JPEG or format_name.startswith("yuvj")
         return PlanarImage((luma, blue, red), get_yuv_color_space(int(frame.colorspace), is_full_range))
 
@@ -39,6 +42,8 @@ class Picture(NamedTuple):
         return self._turn_upright(np.array([red, green, blue]).transpose(1, 2, 0))
 
     def _turn_upright(self, image: Pixels) -> Pixels:
+        if not self.orientation:
+            return image
         if self.orientation & _TRANSPOSED:
             image = image.swapaxes(0, 1)
         row_step = -1 if self.orientation & _ROWS_REVERSED else 1
@@ -57,9 +62,9 @@ class PictureBuilder:
         if self._orientation is None:
             self._orientation = _read_orientation(frame)
         if self._orientation & _TRANSPOSED:
-            letterbox = Letterbox(frame.height, frame.width, pixel_aspect_ratio**-1)
+            letterbox = _get_letterbox(frame.height, frame.width, pixel_aspect_ratio**-1)
         else:
-            letterbox = Letterbox(frame.width, frame.height, pixel_aspect_ratio)
+            letterbox = _get_letterbox(frame.width, frame.height, pixel_aspect_ratio)
         return Picture(frame, self._orientation, letterbox, self._reformatter)
 
 

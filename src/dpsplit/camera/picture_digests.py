@@ -1,10 +1,12 @@
 """Digests of the decoder's output, which no container, color space or network changes."""
 
+import functools
 import hashlib
 import math
 
 import av
 import numpy as np
+from av.video.plane import VideoPlane
 from numpy.typing import NDArray
 
 _SPARSE_DIGEST_ROW_COUNT = 64
@@ -24,11 +26,17 @@ def read_sparse_rows(frame: av.VideoFrame) -> NDArray[np.uint8]:
 
 def _read_rows(frame: av.VideoFrame, row_step: int) -> NDArray[np.uint8]:
     """Read the first plane, without the padding of its rows."""
-    plane, pixel_format = frame.planes[0], frame.format
-    bit_count = pixel_format.padded_bits_per_pixel
-    if pixel_format.is_planar:
-        bit_count = 8 * math.ceil(pixel_format.components[0].bits / 8)
+    plane = VideoPlane(frame, 0)
     if plane.line_size < 0:  # a bottom-up bitmap
         return np.frombuffer(frame.to_ndarray(format="gray16le").tobytes(), np.uint8)
-    rows = np.frombuffer(plane, np.uint8).reshape(-1, plane.line_size)  # type: ignore[call-overload]
-    return rows[::row_step, : frame.width * bit_count // 8]
+    shape = math.ceil(frame.height / row_step), frame.width * _count_pixel_bits(frame.format.name) // 8
+    return np.ndarray(shape, np.uint8, plane, strides=(row_step * plane.line_size, 1))  # type: ignore[arg-type]
+
+
+@functools.cache
+def _count_pixel_bits(format_name: str) -> int:
+    """Return the bits of one pixel in the first plane."""
+    pixel_format = av.VideoFormat(format_name)
+    if pixel_format.is_planar:
+        return 8 * math.ceil(pixel_format.components[0].bits / 8)
+    return pixel_format.padded_bits_per_pixel

@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.camera.nominal_rate import NominalRate, remove_gaps
+from dpsplit.camera.nominal_rate import NominalRate, compute_deviation, remove_gaps
 from dpsplit.camera.slot_plan import Slot, SlotPlan
 from dpsplit.common.errors import UnavailableError
 from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S
@@ -96,11 +96,13 @@ class _JitterMeter:
         self._interval_count += 1
         if self._interval_count % _JITTER_UPDATE_COUNT:
             return
-        intervals_s = remove_gaps(np.array(self._intervals_s), nominal_interval_s)
-        if len(intervals_s):
-            self.deviation_s = float((intervals_s - intervals_s.mean()).cumsum().std())
-            errors_s = np.abs(intervals_s - np.median(intervals_s))
-            self._is_exact = bool(np.mean(errors_s < _MAX_EXACT_JITTER_S) > _MIN_EXACT_FRACTION)
+        intervals_s = remove_gaps([*self._intervals_s], nominal_interval_s)
+        if intervals_s:
+            mean_s = sum(intervals_s) / len(intervals_s)
+            self.deviation_s = compute_deviation([*itertools.accumulate([each - mean_s for each in intervals_s])])
+            median_s = statistics.median(intervals_s)
+            exact_count = sum([abs(each - median_s) < _MAX_EXACT_JITTER_S for each in intervals_s])
+            self._is_exact = exact_count > _MIN_EXACT_FRACTION * len(intervals_s)
 
     def filter_error_s(self, error_s: float) -> float:
         """Take the time from a frame to its slot, and return by how much the frames' phase should move."""

@@ -100,11 +100,15 @@ class Letterbox:
         left, top = self.offset
         width, height = self.content_size
         x0, y0, x1, y1 = box
-        return [
-            min(1, max(0, (x0 - left) / width)) * self.source_width,
-            min(1, max(0, (y0 - top) / height)) * self.source_height,
-            min(1, max(0, (x1 - left) / width)) * self.source_width,
-            min(1, max(0, (y1 - top) / height)) * self.source_height,
+        x0 = (x0 - left) / width
+        y0 = (y0 - top) / height
+        x1 = (x1 - left) / width
+        y1 = (y1 - top) / height
+        return [  # `min` and `max` would take three times as long, for each box of each result
+            (0 if not x0 > 0 else x0 if x0 < 1 else 1) * self.source_width,
+            (0 if not y0 > 0 else y0 if y0 < 1 else 1) * self.source_height,
+            (0 if not x1 > 0 else x1 if x1 < 1 else 1) * self.source_width,
+            (0 if not y1 > 0 else y1 if y1 < 1 else 1) * self.source_height,
         ]
 
 

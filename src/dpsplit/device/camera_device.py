@@ -124,6 +124,7 @@ class CameraDevice:
         # Of a live source:
         self._timing = LiveTiming(camera.cameras_per_core)
         self.started_slot: StartedSlot | None = None  # the latest one; any thread may read it
+        self._read_times_s: dict[int, float] = {}  # of the slots that await their outcome, by number
         self._previous_frame_s = -math.inf
         # Of a file:
         self._file_position = 0
@@ -182,6 +183,10 @@ class CameraDevice:
             self._has_asked_accountant = True
             self._call_in_loop(self._send_message, link_messages.RenewGrant())
         return self._has_accountant
+
+    def observe_output_time(self, duration_s: float) -> None:
+        """Take the time from a call of `on_result` until the user had that result. Any thread may call this."""
+        self._timing.observe_output_time(duration_s)
 
     def plan_slots(self, assignment: SlotAssignment) -> None:
         """Give the link the planned slots that it lacks. The thread that submits the frames may call this."""
@@ -247,6 +252,7 @@ class CameraDevice:
             self._send_message(processed.build_message(timing))
         if assignment is not None:
             self._send_slots(assignment)
+            self._processor.max_delay_s = math.inf if self._timing.is_late else self._timing.max_wait_s
             self._results.min_timeout_s = self._timing.reply_time_s
             self._results.unstarted_reason = Reason.TIMEOUT if self._timing.is_late else Reason.DEVICE_OVERLOADED
             if self._timing.is_camera_late:
@@ -266,7 +272,7 @@ class CameraDevice:
         self._message_at_s = time.monotonic()
         match message:
             case DeliverResult():
-                self._results.handle_outcome(message)
+                self._handle_outcome(message)
             case link_messages.SlotStarted():
                 self._handle_slot(message)
             case link_messages.RequestFrames():
@@ -288,9 +294,15 @@ class CameraDevice:
             case _:
                 self._model_work.handle_message(message)
 
+    def _handle_outcome(self, outcome: DeliverResult) -> None:
+        read_at_s = self._read_times_s.pop(outcome.frame_index, None)
+        self._results.handle_outcome(outcome)
+        if read_at_s is not None and outcome.reply is not None:
+            self._timing.observe_responses([time.monotonic() - read_at_s])
+
     def _handle_slot(self, slot: link_messages.SlotStarted) -> None:
         self.started_slot = StartedSlot(slot.time_s, slot.captured_at_s)
-        self._timing.observe_responses(slot.response_times_s)
+        self._read_times_s[slot.outcome.frame_index] = slot.read_at_s
         self._results.handle_slot(slot)
         if self._camera.plan is not None:
             self._frame_permits.release()

@@ -15,7 +15,7 @@ from dpsplit.detector.model import Model
 from dpsplit.detector.sampling import CameraImage
 from dpsplit.device.frames import Frame
 from dpsplit.device.link_messages import FrameDetected, SlotTiming
-from dpsplit.device.network_pacer import NetworkPacer
+from dpsplit.device.network_pacer import NetworkPacer, Verdict
 from dpsplit.device.network_selector import NetworkSelector
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.device.training_data import TrainingFrame
@@ -55,6 +55,7 @@ class FrameProcessor:
         self.detector = detector
         self._has_one_core = has_one_core
         self._pacer = NetworkPacer(has_one_core=has_one_core)
+        self.max_delay_s = math.inf  # from a live frame's capture to its cells, if its reply is to be on time
         self._selector = selector
         self._log_prefix = log_prefix
         self._models: collections.deque[tuple[int, Model]] = collections.deque()  # with their first slots' numbers
@@ -90,11 +91,19 @@ class FrameProcessor:
     def _observe_frame(self, frame: Frame) -> Observation:
         network = self.detector.network
         selector = self._selector if len(network.model.network_names) > 1 else None
-        is_admitted = frame.assignment is None or self._pacer.admit_frame(self._timestamp_s, frame.assignment.busy_s)
-        if selector and not is_admitted:
+        start_s = time.monotonic()
+        verdict = Verdict.DETECT
+        if frame.assignment is not None:
+            verdict = self._pacer.judge_frame(
+                self._timestamp_s,
+                frame.assignment.busy_s,
+                remaining_s=frame.captured_at_s + self.max_delay_s - start_s,
+                is_keyframe=frame.is_keyframe,
+            )
+        if selector and verdict is Verdict.SKIP_OVERLOADED:
             if selector.name == "large":
                 self._pacer = NetworkPacer(has_one_core=self._has_one_core)  # its debt was the large network's
-                is_admitted = True
+                verdict = Verdict.DETECT
             selector.record_overload(self._timestamp_s)
         if selector and selector.name != network.preferred_name:
             network.preferred_name = selector.name
@@ -103,13 +112,15 @@ class FrameProcessor:
             self._problems.log_problem(
                 f"{self._log_prefix}the model has no {network.preferred_name} network, so the {network.name} one runs"
             )
-        if not is_admitted:
+        if verdict is Verdict.SKIP_OVERLOADED:
             self._problems.log_problem(f"{self._log_prefix}the CPU is too slow to detect in every frame")
+        if verdict is not Verdict.DETECT:
             return self.detector.shift_observation(frame.pixels, timestamp_s=self._timestamp_s)
-        start_s = time.monotonic()
         observation = self.detector.observe_frame(frame.pixels, timestamp_s=self._timestamp_s)
+        duration_s = time.monotonic() - start_s
+        self._pacer.record_detection(duration_s)
         if selector:
-            selector.record_detection(self._timestamp_s, time.monotonic() - start_s)
+            selector.record_detection(self._timestamp_s, duration_s)
         return observation
 
     def _keep_training_frame(self, frame: Frame) -> None:

@@ -83,6 +83,7 @@ class Frame(NamedTuple):
     is_repeated: bool = False  # the source has delivered it before, so its release holds none of its cells
     assignment: SlotAssignment | None = None  # of a live source's frame
     rate_wait_s: float = 0  # the part of `captured_at_s` that stands for a call's wait for a slot at a low `fps`
+    is_keyframe: bool = False  # this depends on pixels, since an encoder may choose keyframes by the scene
 
 
 class Reason(enum.StrEnum):

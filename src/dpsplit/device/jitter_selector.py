@@ -51,6 +51,8 @@ class JitterSelector(selectors.SelectSelector):
         timeout_s = min(tcp_delay_s, math.inf if timeout is None else max(timeout, 0))
         wake_delay_s = _random.triangular(0, self._max_wake_delay_s) if timeout_s else 0
         events = self._wait_for_events(timeout_s + wake_delay_s, includes_tcp=tcp_delay_s == math.inf)
+        if not events:
+            return events
         other_events = [(key, mask) for key, mask in events if not self._is_tcp[key.fd]]
         if len(other_events) < len(events):
             self._tcp_due_at_s = time.monotonic() + _random.triangular(0, MAX_TCP_DELAY_S)
@@ -68,6 +70,8 @@ class JitterSelector(selectors.SelectSelector):
         readable, writable, _ = select.select(
             *self._descriptors[includes_tcp], [], None if timeout_s == math.inf else timeout_s
         )
+        if not (readable or writable):
+            return []
         return [
             (self.get_key(fd), selectors.EVENT_READ * (fd in readable) | selectors.EVENT_WRITE * (fd in writable))
             for fd in {*readable, *writable}

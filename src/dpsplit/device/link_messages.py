@@ -1,7 +1,9 @@
 """What a camera's process and its link process tell each other, beside `transitions.DeliverResult`."""
 
+from typing import Any
+
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, structs
 from numpy.typing import NDArray
 
 from dpsplit.camera.slot_plan import Slot
@@ -52,6 +54,27 @@ class FrameDetected(Struct, frozen=True):
     objects: EmittedObjects | None  # None for a repeated frame
     timing: SlotTiming | None = None
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Use built-in types only. With cold caches, pickling the arrays and the classes takes twice as long."""
+        objects = self.objects
+        fields = None
+        if objects is not None:
+            fields = objects.status, objects.states.tobytes(), objects.class_indexes.tobytes(), objects.is_slow
+        timing = self.timing and structs.astuple(self.timing)
+        return _restore_frame, (self.frame_index, self.slot_number, self.timestamp_s, self.model_digest, fields, timing)
+
+
+def _restore_frame(
+    frame_index: int, slot_number: int | None, timestamp_s: float | None, model_digest: bytes, fields: Any, timing: Any
+) -> FrameDetected:
+    objects = None
+    if fields:
+        status, states, class_indexes, is_slow = fields
+        objects = EmittedObjects(
+            status, np.frombuffer(states).reshape(-1, 4), np.frombuffer(class_indexes, np.intp), is_slow
+        )
+    return FrameDetected(frame_index, slot_number, timestamp_s, model_digest, objects, timing and SlotTiming(*timing))
+
 
 class SlotStarted(Struct, frozen=True):
     """Precedes the slot's `DeliverResult`."""
@@ -61,7 +84,7 @@ class SlotStarted(Struct, frozen=True):
     model_digest: bytes
     frame_index: int | None  # of the frame that was there for the slot
     is_missed: bool  # the slot has a release, which holds no frame's cells
-    response_times_s: tuple[float, ...]  # from a slot to its reply, for the replies since the previous message
+    read_at_s: float  # when the link was due to read the cells
     time_s: float = 0.0  # of the slot, on its schedule's time axis
 
 

@@ -4,6 +4,7 @@ The planned slots and their rounded anchor reach the link's schedule directly. T
 so it reaches the schedule only through the mechanism.
 """
 
+import bisect
 import collections
 import math
 import statistics
@@ -12,6 +13,7 @@ from collections.abc import Iterable
 from dpsplit.camera.video_schedule import SlotAssignment
 from dpsplit.device.link_messages import PlanSlots, SlotTiming
 from dpsplit.device.offload_queue import REPLY_TIMEOUT_S
+from dpsplit.device.results import HANDOVER_TIMEOUT_S
 
 _ANCHOR_STEP_S = 0.02
 _WINDOW_COUNT = 300  # frames
@@ -24,7 +26,7 @@ _RESULT_TIME_S = 0.0015
 _RESPONSE_WINDOW_COUNT = 60
 _RESPONSE_FRACTION = 0.95  # of the recent replies, which the wait leaves time for
 # Behind a short round trip, the wait grows by half of the time that exceeds the first value, up to the second.
-_MIN_SPARE_S = 0.04
+MIN_SPARE_S = 0.04
 _MAX_EXTRA_WAIT_S = 0.025
 # A camera needs a longer wait than the deadline leaves if this many of its last frames do, and some of the very last.
 _MIN_LATE_COUNT = 24
@@ -38,6 +40,12 @@ _UPDATE_INTERVAL_COUNT = 4
 def round_anchor_s(time_s: float) -> float:
     """Return the only form in which the time of a frame or a call reaches the link without noise."""
     return math.ceil(time_s / _ANCHOR_STEP_S) * _ANCHOR_STEP_S
+
+
+def _find_slow_time_s(times_s: collections.deque[float]) -> float:
+    """Return the time that `_RESPONSE_FRACTION` of `times_s` do not exceed."""
+    sorted_times_s = sorted(times_s)
+    return sorted_times_s[int(_RESPONSE_FRACTION * len(sorted_times_s))]
 
 
 class LiveTiming:
@@ -55,7 +63,8 @@ class LiveTiming:
         self._planned_number = -1
         self._connection_number: int | None = None  # of the latest anchor
         self._response_times_s: collections.deque[float] = collections.deque([0], _RESPONSE_WINDOW_COUNT)
-        self._max_wait_s = REPLY_TIMEOUT_S
+        self._output_times_s: collections.deque[float] = collections.deque([0], _RESPONSE_WINDOW_COUNT)
+        self.max_wait_s = REPLY_TIMEOUT_S  # with a longer wait, over a twentieth of the replies would be late
         self._wait_s = 0.0
         self.is_late = False  # the wait is too long for the deadline
         self._slow_count = 0
@@ -68,7 +77,7 @@ class LiveTiming:
     @property
     def reply_time_s(self) -> float:
         """From a capture until nearly all replies have come, or 0 if they cannot be on time."""
-        spare_s = max(self._max_wait_s - self._wait_s - _REPLY_MARGIN_S, 0)
+        spare_s = max(self.max_wait_s - self._wait_s - _REPLY_MARGIN_S, 0)
         return 0 if self.is_late else REPLY_TIMEOUT_S - spare_s
 
     def build_plan(self, assignment: SlotAssignment) -> PlanSlots | None:
@@ -87,6 +96,10 @@ class LiveTiming:
         """Take times from a slot to its reply."""
         self._response_times_s.extend(response_times_s)
 
+    def observe_output_time(self, duration_s: float) -> None:
+        """Take the time from a reply to its written result. Any thread may call this."""
+        self._output_times_s.append(duration_s)
+
     def observe_frame(self, assignment: SlotAssignment, ready_at_s: float) -> SlotTiming | None:
         """Take the time at which a frame's cells are ready, and return the timing that the link should have."""
         if assignment.slot is None:
@@ -95,7 +108,7 @@ class LiveTiming:
         self._update_wait(ready_at_s - captured_at_s)
         self._slow_count = self._slow_count + 1 if self.is_late and self._wait_s > REPLY_TIMEOUT_S / 2 else 0
         return SlotTiming(
-            captured_at_s, assignment.slot.time_s, self._wait_s, math.inf if self.is_late else self._max_wait_s
+            captured_at_s, assignment.slot.time_s, self._wait_s, math.inf if self.is_late else self.max_wait_s
         )
 
     def _update_wait(self, delay_s: float) -> None:
@@ -105,15 +118,16 @@ class LiveTiming:
             self._delays_s = collections.deque(list(self._delays_s)[_COLD_FRAME_COUNT:], _WINDOW_COUNT)
         if self._frame_count % _UPDATE_INTERVAL_COUNT != 1 and delay_s + _MARGIN_S <= self._wait_s:
             return
-        response_times_s = sorted(self._response_times_s)
-        response_time_s = response_times_s[int(_RESPONSE_FRACTION * len(response_times_s))]
-        max_wait_s = REPLY_TIMEOUT_S - response_time_s - self._result_wait_s
-        self._max_wait_s = max_wait_s
+        timeout_s = min(REPLY_TIMEOUT_S, HANDOVER_TIMEOUT_S - _find_slow_time_s(self._output_times_s))
+        max_wait_s = timeout_s - _find_slow_time_s(self._response_times_s) - self._result_wait_s
+        self.max_wait_s = max_wait_s
         delays_s = list(self._delays_s)
         recent_delays_s = delays_s[-_RECENT_COUNT:]
-        timely_delays_s = sorted(each for each in delays_s if each <= max_wait_s)
+        timely_delays_s = sorted(delays_s)
+        del timely_delays_s[bisect.bisect(timely_delays_s, max_wait_s) :]
         self.is_late = not timely_delays_s or (
-            sum(each > max_wait_s for each in recent_delays_s) >= _MIN_RECENT_LATE_COUNT
+            len(delays_s) - len(timely_delays_s) >= _MIN_LATE_COUNT
+            and sum(each > max_wait_s for each in recent_delays_s) >= _MIN_RECENT_LATE_COUNT
             and sum(each > max_wait_s for each in delays_s[-_LATE_WINDOW_COUNT:]) >= _MIN_LATE_COUNT
         )
         if self.is_late:
@@ -122,4 +136,4 @@ class LiveTiming:
                 self._wait_s += _MAX_EXTRA_WAIT_S
             return
         wait_s = min(timely_delays_s[-_UNCOVERED_COUNT - 1 :][0] + _MARGIN_S, max_wait_s)
-        self._wait_s = wait_s + min(max(max_wait_s - wait_s - _MIN_SPARE_S, 0) / 2, _MAX_EXTRA_WAIT_S)
+        self._wait_s = wait_s + min(max(max_wait_s - wait_s - MIN_SPARE_S, 0) / 2, _MAX_EXTRA_WAIT_S)

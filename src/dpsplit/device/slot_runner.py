@@ -89,11 +89,11 @@ class SlotRunner:
         self._file_start: link_messages.StartFile | None = None
         self._capacity_timeout_s = _MAX_CAPACITY_WAIT_S if camera.is_recording else _MAX_SERVICE_START_DELAY_S
         self._capacity_timeout_at_s = math.inf
-        self._response_times_s: list[float] = []
-        self._read_times_s: dict[int, float] = {}  # of the slots that await their outcome, by number
         self._held_outcomes: list[DeliverResult] | None = None  # a list while a slot starts
         self._has_progress = asyncio.Event()  # set by each slot and each outcome
-        self._is_stopped = False
+        self._is_ending = asyncio.Event()  # no further slot starts
+        if isinstance(schedule, FileSlots) and schedule.is_finished:
+            self._is_ending.set()
         self._failure: Exception | None = None
         self._context = contextvars.copy_context()  # of the timers, whichever camera's slot reads the message
         self.last_served_release: tuple[int, int] | None = None  # the incarnation and the sequence
@@ -124,21 +124,18 @@ class SlotRunner:
                 self._file_start = message
                 self._set_timer(time.monotonic())
             case link_messages.CloseCamera():
-                self._is_stopped = True
+                self._is_ending.set()
                 self._set_timer(math.inf)
-                self._has_progress.set()
             case _:
                 self.driver.handle_message(message)
 
     async def wait_until_finished(self) -> None:
         """Return when the last slot has its outcome."""
-        schedule = self._schedule
-        while self._machine.has_pending_slots or not (
-            self._is_stopped or (isinstance(schedule, FileSlots) and schedule.is_finished)
-        ):
-            if self._failure is not None:
-                raise self._failure
+        await self._is_ending.wait()
+        while self._failure is None and self._machine.has_pending_slots:
             await self._wait_for_progress()
+        if self._failure is not None:
+            raise self._failure
 
     async def _wait_for_progress(self) -> None:
         self._has_progress.clear()
@@ -159,7 +156,7 @@ class SlotRunner:
             raise
 
     def _set_timer(self, timer_s: float) -> None:
-        if self._is_stopped:
+        if self._is_ending.is_set():
             timer_s = math.inf
         if timer_s == self.timer_s:
             return
@@ -175,6 +172,7 @@ class SlotRunner:
             self._port.finish_clean_work(start_s)
         except Exception as error:
             self._failure = error
+            self._is_ending.set()
             self._has_progress.set()
             raise
 
@@ -196,6 +194,8 @@ class SlotRunner:
                 self._port.send_message(link_messages.RequestFrames(FILE_LOOKAHEAD_COUNT))
         if schedule.read_at_s <= now_s:
             self._start_slot(now_s)
+            if isinstance(schedule, FileSlots) and schedule.is_finished:
+                self._is_ending.set()
         self._set_timer(schedule.read_at_s)
 
     def _check_capacity(self, now_s: float) -> bool:
@@ -220,7 +220,6 @@ class SlotRunner:
         grace_s = 0 if self.has_exact_times else read_at_s - slot.captured_at_s
         mailbox.select_frame(slot)
         self._port.announce_release(send_at_s)
-        self._read_times_s[slot.number] = read_at_s
         held_outcomes: list[DeliverResult] = []
         self._held_outcomes = held_outcomes
         next_slot_s = schedule.read_at_s if isinstance(schedule, LiveSlots) else math.inf
@@ -252,11 +251,10 @@ class SlotRunner:
                 self._machine.model.digest,
                 mailbox.frame.frame_index if mailbox.frame else None,
                 mailbox.is_missed,
-                tuple(self._response_times_s),
+                read_at_s,
                 slot.timestamp_s,
             )
         )
-        self._response_times_s.clear()
         self._has_progress.set()
         for outcome in held_outcomes:
             self._forward_message(outcome)
@@ -283,10 +281,8 @@ class SlotRunner:
             self._observe_outcome(message, time.monotonic())
 
     def _observe_outcome(self, outcome: DeliverResult, now_s: float) -> None:
-        response_time_s = now_s - self._read_times_s.pop(outcome.frame_index, now_s)
         if outcome.reason is None and outcome.sequence is not None:
             self.last_served_release = outcome.incarnation, outcome.sequence
-            self._response_times_s.append(response_time_s)
         if isinstance(self._schedule, CallSlots):
             self._port.read_messages()
             if not self._schedule.follow_outcome(outcome.frame_index, now_s):

@@ -288,6 +288,7 @@ class VideoPipeline:
                 frame.picture.to_planar_image(),
                 is_repeated=frame.is_repeated,
                 assignment=frame.assignment,
+                is_keyframe=frame.picture.frame.key_frame,
             )
         )
 
@@ -320,6 +321,7 @@ class VideoPipeline:
             line = self._format.convert_result(result, timestamp_s)
             if self._job.source.is_live:
                 line = self._result_lines.write_live_result(line, result.captured_at_s)
+                self._device.observe_output_time((line.latency_ms - result.latency_ms) / 1000)
                 if line.source != result.source:
                     result = discard_reply(result)
             else:
