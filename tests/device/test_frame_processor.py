@@ -117,8 +117,37 @@ def list_skipped_indexes(busy_times_s, remaining_times_s, keyframe_interval=30):
     ("remaining_s", "keyframe_interval", "expected_indexes"),
     [(0.07, 30, []), (0.05, 30, [30, 60]), (-0.01, 30, [30, 60]), (0.05, 6, []), (0.05, 1, [])],
 )
-def test_only_a_rare_keyframe_with_little_time_skips_the_network(remaining_s, keyframe_interval, expected_indexes):
+def test_only_a_rare_keyframe_with_little_time_is_deferred(remaining_s, keyframe_interval, expected_indexes):
     assert list_skipped_indexes(0.025, remaining_s, keyframe_interval) == expected_indexes
+
+
+@pytest.mark.parametrize(("max_delay_s", "expected_verdict"), [(0.01, Verdict.DETECT), (-0.01, Verdict.DEFER)])
+def test_keyframe_on_a_shared_core_is_deferred_only_if_it_would_miss_its_slot(max_delay_s, expected_verdict):
+    pacer = NetworkPacer(is_core_shared=True)
+    verdicts = [
+        pacer.judge_frame(index / 15, 0, remaining_s=max_delay_s, is_keyframe=index == 9) for index in range(10)
+    ]
+    assert verdicts[-1] is expected_verdict
+
+
+def test_deferred_keyframe_and_its_successor_get_the_boxes_of_the_network():
+    def list_boxes(max_delay_s):
+        processor, boxes, deferred_indexes = build_processor(), [], []
+        processor.max_delay_s = max_delay_s
+        for index, pixels in enumerate(render_clip(SceneSettings(3, 9, "day", True)).frames):
+            frame = Frame(index, index / 15, 0, pixels, assignment=SlotAssignment(None, (), 0), is_keyframe=index == 7)
+            processed = processor.process_frame(frame, index)
+            if processed.is_deferred:
+                deferred_indexes.append(index)
+                shifted_boxes = processed.boxes.tolist()
+                processed = processor.detect_deferred_frame(processed)
+                assert processed.boxes.tolist() != shifted_boxes
+            boxes.append(processed.boxes.tolist())
+        return boxes, deferred_indexes
+
+    expected_boxes, deferred_indexes = list_boxes(np.inf)
+    assert not deferred_indexes
+    assert list_boxes(0) == (expected_boxes, [7])
 
 
 def test_late_frames_skip_the_network_only_behind_a_slow_decoder():

@@ -145,3 +145,14 @@ def test_reordered_frame_does_not_wait_for_an_earlier_result():
     camera.add_frame(1, age_s=0.1)
     camera.advance_clock(0.049)
     assert len(camera.results) == 2
+
+
+def test_deferred_boxes_replace_only_those_of_their_own_pending_frame():
+    camera, boxes = Camera(), np.float32([[1, 2, 30, 40, 0.9, 0]])
+    frames = [ProcessedFrame(Frame(index, 0, 0, None), index, MODEL, NO_BOXES, NO_BOXES, None) for index in range(3)]
+    for index, replaced_index in enumerate([0, 0, 2]):
+        camera.queue.add_frame(frames[index])
+        camera.queue.replace_frame(frames[replaced_index]._replace(boxes=boxes))
+    camera.queue.close_link()
+    camera.queue.replace_frame(frames[2])
+    assert [len(result.boxes) for result in camera.results] == [1, 0, 1]

@@ -67,13 +67,17 @@ class CameraDetector:
         self._latest_stillness = self._stillness.measure_candidates(candidates, timestamp_s)
         return self._build_observation(image, candidates, timestamp_s, is_skipped=False)
 
-    def shift_observation(self, image: CameraImage, *, timestamp_s: float) -> Observation:
-        """Move the latest detection to `image`, without the network. It runs only if this model has no earlier one."""
+    def shift_observation(self, image: CameraImage, *, timestamp_s: float, is_deferred: bool = False) -> Observation:
+        """Move the latest detection to `image`, without the network. It runs only if this model has no earlier one.
+
+        With `is_deferred`, `observe_frame` gets the same image next.
+        """
         if self._shifter is None or timestamp_s < self._shifter.timestamp_s:
             return self.observe_frame(image, timestamp_s=timestamp_s)
         image = fit_image(image, self.view.letterbox)
         planes = get_planes(self._warp.transform_frame(image, input_scale=1))
-        self.network.background.skip_frame(planes)
+        if not is_deferred:
+            self.network.background.skip_frame(planes)
         candidates = self._shifter.shift_candidates(planes, timestamp_s)
         return self._build_observation(image, candidates, timestamp_s, is_skipped=True)
 

@@ -104,7 +104,9 @@ class CameraDevice:
             selector = NetworkSelector(
                 large_time_s=self._work_s / 2, fps=camera.view.fps, cameras_per_core=camera.cameras_per_core
             )
-        self._processor = FrameProcessor(detector, log_prefix, selector, has_one_core=count_cores() == 1)
+        self._processor = FrameProcessor(
+            detector, log_prefix, selector, has_one_core=count_cores() == 1, is_core_shared=camera.cameras_per_core > 1
+        )
         self._model_work = ModelWork(self._processor, graphs, camera, lambda message: self._send_message(message))
         self._call_lead_s = min(max(_MIN_CALL_LEAD_S, self._work_s), _MAX_CALL_LEAD_S)
         self._hold_time_s = self._call_lead_s / 4 if camera.awaits_results else 0
@@ -207,7 +209,10 @@ class CameraDevice:
                 self.plan_slots(frame.assignment)
             self._previous_frame_s = frame.timestamp_s
             slot_number = frame.assignment.slot.number if frame.assignment.slot else None
-        self._call_in_loop(self._pass_frame, self._processor.process_frame(frame, slot_number))
+        processed = self._processor.process_frame(frame, slot_number)
+        self._call_in_loop(self._pass_frame, processed)
+        if processed.is_deferred:
+            self._call_in_loop(self._results.replace_frame, self._processor.detect_deferred_frame(processed))
 
     def _call_in_loop(self, function: Callable[..., None], *arguments: object) -> None:
         with contextlib.suppress(RuntimeError):  # the loop is closed, and this thread has outlasted the run

@@ -31,6 +31,7 @@ class ProcessedFrame(NamedTuple):
     candidates: Boxes
     boxes: Boxes  # the local result
     objects: EmittedObjects | None  # None for a repeated frame
+    is_deferred: bool = False  # `FrameProcessor.detect_deferred_frame` must follow
 
     def build_message(self, timing: SlotTiming | None) -> FrameDetected:
         timestamp_s = self.frame.timestamp_s if self.frame.has_source_time else None
@@ -51,10 +52,10 @@ class FrameProcessor:
         selector: NetworkSelector | None = None,
         *,
         has_one_core: bool = False,
+        is_core_shared: bool = False,
     ) -> None:
         self.detector = detector
-        self._has_one_core = has_one_core
-        self._pacer = NetworkPacer(has_one_core=has_one_core)
+        self._pacer = NetworkPacer(has_one_core=has_one_core, is_core_shared=is_core_shared)
         self.max_delay_s = math.inf  # from a live frame's capture to its cells, if its reply is to be on time
         self._selector = selector
         self._log_prefix = log_prefix
@@ -82,27 +83,39 @@ class FrameProcessor:
         while self._models and (is_call or (slot_number is not None and self._models[0][0] <= slot_number)):
             self.detector.load_model(self._models.popleft()[1])
         self._timestamp_s = max(frame.timestamp_s, self._timestamp_s)
-        observation = self._observe_frame(frame)
+        verdict = self._judge_frame(frame)
+        observation = self._observe_frame(frame, verdict)
         self._keep_training_frame(frame)
         objects = None if frame.is_repeated else self.detector.draw_objects(observation)
         boxes = compute_local_boxes(observation.candidates)
-        return ProcessedFrame(frame, slot_number, self.detector.model, observation.candidates, boxes, objects)
+        model = self.detector.model
+        return ProcessedFrame(
+            frame, slot_number, model, observation.candidates, boxes, objects, verdict is Verdict.DEFER
+        )
 
-    def _observe_frame(self, frame: Frame) -> Observation:
+    def detect_deferred_frame(self, processed: ProcessedFrame) -> ProcessedFrame:
+        """Return the latest frame with the network's boxes in place of the shifted ones."""
+        candidates = self._observe_frame(processed.frame, Verdict.DETECT).candidates
+        return processed._replace(candidates=candidates, boxes=compute_local_boxes(candidates), is_deferred=False)
+
+    def _get_selector(self) -> NetworkSelector | None:
+        return self._selector if len(self.detector.network.model.network_names) > 1 else None
+
+    def _judge_frame(self, frame: Frame) -> Verdict:
+        """Choose the network, and whether it runs."""
         network = self.detector.network
-        selector = self._selector if len(network.model.network_names) > 1 else None
-        start_s = time.monotonic()
+        selector = self._get_selector()
         verdict = Verdict.DETECT
         if frame.assignment is not None:
             verdict = self._pacer.judge_frame(
                 self._timestamp_s,
                 frame.assignment.busy_s,
-                remaining_s=frame.captured_at_s + self.max_delay_s - start_s,
+                remaining_s=frame.captured_at_s + self.max_delay_s - time.monotonic(),
                 is_keyframe=frame.is_keyframe,
             )
         if selector and verdict is Verdict.SKIP_OVERLOADED:
             if selector.name == "large":
-                self._pacer = NetworkPacer(has_one_core=self._has_one_core)  # its debt was the large network's
+                self._pacer.forgive_debt()  # it was the large network's
                 verdict = Verdict.DETECT
             selector.record_overload(self._timestamp_s)
         if selector and selector.name != network.preferred_name:
@@ -114,11 +127,17 @@ class FrameProcessor:
             )
         if verdict is Verdict.SKIP_OVERLOADED:
             self._problems.log_problem(f"{self._log_prefix}the CPU is too slow to detect in every frame")
+        return verdict
+
+    def _observe_frame(self, frame: Frame, verdict: Verdict) -> Observation:
         if verdict is not Verdict.DETECT:
-            return self.detector.shift_observation(frame.pixels, timestamp_s=self._timestamp_s)
+            is_deferred = verdict is Verdict.DEFER
+            return self.detector.shift_observation(frame.pixels, timestamp_s=self._timestamp_s, is_deferred=is_deferred)
+        start_s = time.monotonic()
         observation = self.detector.observe_frame(frame.pixels, timestamp_s=self._timestamp_s)
         duration_s = time.monotonic() - start_s
         self._pacer.record_detection(duration_s)
+        selector = self._get_selector()
         if selector:
             selector.record_detection(self._timestamp_s, duration_s)
         return observation

@@ -18,7 +18,7 @@ _MAX_LINK_TIME_S = 0.02
 _MAX_CREDIT_S = 0.3  # lets the frames after a short stall keep the network
 _MAX_DEBT_S = 0.35  # a longer pause of the whole process says nothing about the CPU's speed
 _DETECTION_WINDOW_COUNT = 5  # detections whose median time predicts the next one's
-# A keyframe skips the network only after this many other frames with it, so that no board counts as slow for that.
+# A keyframe is deferred only after this many other frames with the network, so no board counts as slow for that.
 _MIN_KEYFRAME_DISTANCE = 6
 # After this many skipped frames, an overloaded board takes any frame that has time for the network. The frame that
 # `MAX_STRIDE` forces could be a late one.
@@ -27,6 +27,7 @@ _MAX_TIMELY_SKIPPED_COUNT = 5
 
 class Verdict(enum.Enum):
     DETECT = enum.auto()
+    DEFER = enum.auto()  # the release has shifted candidates, and the network then runs for the result
     SKIP_LATE = enum.auto()  # the network would delay this frame too much
     SKIP_OVERLOADED = enum.auto()  # the bucket is empty
 
@@ -36,16 +37,22 @@ class NetworkPacer:
 
     A frame that would miss its slot skips the network too, but only while the bucket is not full, so a slow link alone
     never causes that. A keyframe takes longer to arrive and to decode than the others, and all slots wait equally long.
-    So it skips the network whenever little of the deadline is left.
+    So its release precedes its network when little of the deadline is left. With `is_core_shared`, that would delay
+    other cameras, so it happens only if the keyframe would miss its slot.
     """
 
-    def __init__(self, *, has_one_core: bool = False) -> None:
+    def __init__(self, *, has_one_core: bool = False, is_core_shared: bool = False) -> None:
+        self._min_keyframe_spare_s = 0 if is_core_shared else MIN_SPARE_S
         self._max_link_time_s = _MAX_LINK_TIME_S if has_one_core else 0
         self._credit_s = _MAX_CREDIT_S
         self._timestamp_s = -math.inf
         self._skipped_count = 0
         self._detected_count = 0  # since the latest keyframe or skipped frame
         self._durations_s = collections.deque([0.0], _DETECTION_WINDOW_COUNT)
+
+    def forgive_debt(self) -> None:
+        self._credit_s = _MAX_CREDIT_S
+        self._skipped_count = 0
 
     def record_detection(self, duration_s: float) -> None:
         self._durations_s.append(duration_s)
@@ -64,7 +71,7 @@ class NetworkPacer:
         self._credit_s = min(max(self._credit_s + earned_s - spent_s, -_MAX_DEBT_S), _MAX_CREDIT_S)
         self._timestamp_s = timestamp_s
         verdict = self._choose_verdict(remaining_s, is_keyframe)
-        self._skipped_count = 0 if verdict is Verdict.DETECT else self._skipped_count + 1
+        self._skipped_count = 0 if verdict in (Verdict.DETECT, Verdict.DEFER) else self._skipped_count + 1
         self._detected_count = self._detected_count + 1 if verdict is Verdict.DETECT and not is_keyframe else 0
         return verdict
 
@@ -77,6 +84,6 @@ class NetworkPacer:
             return Verdict.DETECT if is_due else Verdict.SKIP_OVERLOADED
         if self._credit_s < _MAX_CREDIT_S and spare_s < 0:
             return Verdict.SKIP_LATE
-        if is_keyframe and self._detected_count >= _MIN_KEYFRAME_DISTANCE and spare_s < MIN_SPARE_S:
-            return Verdict.SKIP_LATE
+        if is_keyframe and self._detected_count >= _MIN_KEYFRAME_DISTANCE and spare_s < self._min_keyframe_spare_s:
+            return Verdict.DEFER
         return Verdict.DETECT

@@ -100,6 +100,11 @@ class ResultQueue:
         self._deliver_results()
         self._set_timer()
 
+    def replace_frame(self, processed: ProcessedFrame) -> None:
+        """Take better boxes for the latest frame, unless it has its result already."""
+        if self._pending and self._pending[-1].processed.frame is processed.frame:
+            self._pending[-1].processed = processed
+
     def handle_slot(self, slot: SlotStarted) -> None:
         outcome = slot.outcome
         if outcome.reason not in _SINGLE_SLOT_REASONS:
