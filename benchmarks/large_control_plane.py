@@ -2,9 +2,10 @@
 
 python benchmarks/large_control_plane.py [--device-count 400000] [--accountant-count 8] --json
 
-It enrols the fleet, opens a run for every device, renews every grant, and then times what reads the accounts. The load
-processes speak the devices' protocol with `--window-size` calls in progress each, so a pass shows the servers' highest
-rate. `control_plane.py` runs the devices' own timing instead. Every grant is compared with the store at the end.
+It enrols the fleet, imports lines, opens a run for every device, kills and restarts every server, renews every grant,
+and then times commands. No edge runs. The load processes speak the devices' protocol with `--window-size` calls in
+progress each, so a pass shows the servers' highest rate. `control_plane.py` runs the devices' own timing instead. Every
+grant is compared with the store at the end.
 """
 
 import argparse
@@ -17,20 +18,26 @@ import multiprocessing
 import secrets
 import select
 import socket
+import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
 
 from dpsplit.administration.operator_client import Enrollment
-from dpsplit.clients.device_list import fetch_device_records, fetch_fleet_summary
+from dpsplit.common.errors import UnavailableError
+from dpsplit.launcher.feed_setup import build_feed_service_table
 from dpsplit.launcher.initialization import OPERATOR_NAME, initialize_deployment
 from dpsplit.launcher.local_configuration import build_local_table
+from dpsplit.monitoring.cameras import format_layout_file
 from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.protocol import budget_messages, datagram_calls
 from dpsplit.protocol.account_messages import CameraSettings
+from dpsplit.protocol.camera_layout import CameraLayout, Line
 from dpsplit.protocol.codec import decode_message, encode_message
+from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
-from dpsplit.protocol.partitions import Partition
+from dpsplit.protocol.messages import Empty
 from dpsplit.transport.runtime import Runtime
 
 import uvloop
@@ -42,7 +49,6 @@ from control_plane import Servers, call_operator
 KEY_COUNT = 4093  # devices share keys, so that no process generates 400,000
 GRANT_COST = 14_400_000
 CALL_TIMEOUT_S = 3
-PARTITION_COUNT = 16
 SETTINGS = CameraSettings("balanced", 32_000, 4_800_000, 15.0, "0.4.0")
 
 
@@ -127,20 +133,47 @@ async def call_accountants(configuration, operation):
         await runtime.client.close()
 
 
-async def list_partitions(runtime):
-    """As the feed services do at their start."""
-    partitions = [Partition(index, PARTITION_COUNT) for index in range(PARTITION_COUNT)]
-    return await asyncio.gather(*(fetch_device_records(runtime, None, partition) for partition in partitions))
+async def wait_for_accountants(runtime):
+    for endpoint in runtime.configuration.accountants:
+        while True:
+            with contextlib.suppress(UnavailableError):
+                health = await runtime.client.call_method(endpoint, GET_HEALTH, Empty())
+                if not health.problem and health.statement_number:
+                    break
+            await asyncio.sleep(0.1)
+
+
+def run_command(directory, *arguments):
+    command = [sys.executable, "-m", "dpsplit", *arguments, "--json"]
+    result = subprocess.run(command, cwd=directory, capture_output=True, text=True, check=False)
+    assert result.returncode == 0 or arguments == ("status",), result.stderr  # no edge or coordinator runs
+    return json.loads(result.stdout)
+
+
+def measure_imports(directory, options, report, servers):
+    """Each file adds a line, so it needs no `--overwrite`."""
+    lines = ()
+    for count in options.device_count, 1000, 1:
+        lines += (Line(f"line-{len(lines)}", ((0.1, 0.5), (0.9, 0.5))),)
+        layouts = dict.fromkeys(map(get_device_id, range(count)), CameraLayout(lines))
+        (directory / "lines.json").write_text(format_layout_file(layouts))
+        with measure_step(report, f"import_lines_{count}", servers):
+            run_command(directory, "lines", "import", "lines.json")
 
 
 def run_steps(directory, options, report):
-    configuration = initialize_deployment(
-        directory, build_local_table(accountant_count=options.accountant_count, store_kind=options.store)
-    )
+    table = build_local_table(accountant_count=options.accountant_count, store_kind=options.store)
+    count = options.partition_count
+    table["feed_services"] = [build_feed_service_table(f"feed-{index}", f"{index}/{count}") for index in range(count)]
+    configuration = initialize_deployment(directory, table)
     endpoints, plan = configuration.accountants, build_default_plan(configuration)
     public_keys = [
         key.public_key().public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo) for key in derive_keys()
     ]
+
+    def start_servers(servers):
+        for endpoint in (*configuration.store.members, *endpoints, *configuration.feed_services):
+            servers.start_server(endpoint.role, endpoint.name)
 
     def enroll_devices(indexes):
         enrollments = {
@@ -153,12 +186,17 @@ def run_steps(directory, options, report):
         contextlib.closing(Servers(directory, 1)) as servers,
         concurrent.futures.ProcessPoolExecutor(len(endpoints), multiprocessing.get_context("spawn")) as pool,
     ):
-        for endpoint in (*configuration.store.members, *endpoints):
-            servers.start_server(endpoint.role, endpoint.name)
+        start_servers(servers)
         enroll_devices([0])
         with measure_step(report, "enroll_all", servers):
             enroll_devices(range(options.device_count))
+        measure_imports(directory, options, report, servers)
         for name in ("open", "renew"):
+            if name == "renew":
+                servers.kill_servers("")
+                with measure_step(report, "restart", servers):
+                    start_servers(servers)
+                    uvloop.run(call_accountants(configuration, wait_for_accountants))
             with measure_step(report, name, servers) as step:
                 futures = [
                     pool.submit(
@@ -173,10 +211,8 @@ def run_steps(directory, options, report):
                 results = [future.result() for future in futures]
                 step["failed_call_count"] = sum(count for _, count in results)
             step["calls_per_s"] = round(options.device_count / step["wall_s"])
-        with measure_step(report, "summary", servers):
-            uvloop.run(call_accountants(configuration, fetch_fleet_summary))
-        with measure_step(report, "list_partitions", servers) as step:
-            step["device_count"] = sum(map(len, uvloop.run(call_accountants(configuration, list_partitions))))
+        with measure_step(report, "status", servers) as step:
+            step["summary_age_s"] = round(run_command(directory, "status")["budgets"]["age_s"])
         with measure_step(report, "enroll_1000", servers):
             enroll_devices(range(options.device_count, options.device_count + 1000))
         with measure_step(report, "scan", servers):
@@ -191,6 +227,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--device-count", type=int, default=400_000)
     parser.add_argument("--accountant-count", type=int, default=8)
+    parser.add_argument("--partition-count", type=int, default=4, help="of the feed")
     parser.add_argument("--window-size", type=int, default=768)
     parser.add_argument("--store", choices=["etcd", "sqlite"], default="etcd")
     parser.add_argument("--json", action="store_true")
