@@ -65,6 +65,7 @@ async def test_stalled_download_leaves_its_edge_once_and_only_its_first_failover
     for _ in range(2):
         assert await asyncio.wait_for(called_edges.get(), 10) is updater._link.edge
         updater._link.edge = Mock()
+        updater.observe_edge_change()
     await asyncio.sleep(0.5)
     assert called_edges.empty()
     updater._link.leave_edge.assert_called_once()

@@ -26,7 +26,7 @@ from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.transport.runtime import Runtime
 from dpsplit.transport.statement_relay import follow_statement_on_device
 
-_POLL_INTERVAL_S, _MODEL_POLL_INTERVAL_S = 0.02, 0.5
+_MODEL_POLL_INTERVAL_S = 0.5
 _LOCAL_MESSAGE_DELAY_S = 3.0
 
 _logger = logging.getLogger(__name__)
@@ -90,6 +90,7 @@ class Driver:
         self._is_renewal_awaited = False
         self._logged_reasons: tuple[Reason, ...] = ()
         self.failure: DpsplitError | None = None
+        self._has_state_changed = asyncio.Event()  # of the edge, the model or `failure`
         self.machine = DeviceStateMachine(
             _describe_model(held.model, None),
             compute_limits(runtime.configuration.privacy.build_profile(), fps=camera.view.fps),
@@ -123,7 +124,7 @@ class Driver:
             held,
             link=self._link,
             load_model=self._load_model,
-            on_change=lambda model, version: self.handle_input(_describe_model(model, version)),
+            on_change=self._observe_model,
         )
         self.trainer: Trainer = Trainer(
             runtime,
@@ -173,6 +174,7 @@ class Driver:
         except DpsplitError as error:
             _logger.error("offloading has ended for this run, and all further results are local: %s", error)
             self.failure = error
+            self._has_state_changed.set()
             self.handle_input(transitions.IncarnationEnded(is_final=True))
             await asyncio.Event().wait()
 
@@ -185,7 +187,8 @@ class Driver:
         while not (self.models.is_current and self._link.edge):
             if self.failure is not None:
                 raise self.failure
-            await asyncio.sleep(_POLL_INTERVAL_S)
+            self._has_state_changed.clear()
+            await self._has_state_changed.wait()
 
     def handle_input(self, event: transitions.Input, min_time_s: float = 0.0) -> None:
         """Perform the actions of `event`. The timer only moves to earlier times, since an early expiry is harmless."""
@@ -230,6 +233,10 @@ class Driver:
                 self._is_renewal_awaited = True
                 self._account.request_reservation()
 
+    def _observe_model(self, model: Model, version: int | None) -> None:
+        self.handle_input(_describe_model(model, version))
+        self._has_state_changed.set()
+
     def _handle_account_input(self, event: transitions.Input) -> None:
         self.handle_input(event)
         if self._is_renewal_awaited and isinstance(event, transitions.GrantReceived):
@@ -264,6 +271,8 @@ class Driver:
 
     def _follow_session(self) -> None:
         self.trainer.observe_edge_change()
+        self.models.observe_edge_change()
+        self._has_state_changed.set()
         if self.machine.sessions.primary is None and self.machine.log.is_unanswered:
             self._account.observe_link_return()
 

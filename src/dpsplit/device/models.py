@@ -30,7 +30,6 @@ from dpsplit.transport.runtime import Runtime
 
 LoadedT = TypeVar("LoadedT")
 
-_SESSION_POLL_INTERVAL_S = 0.1
 # The timeout of one part doubles after each failure, so that a slow link gets through and a silent edge is left.
 _MIN_PART_TIMEOUT_S, _MAX_PART_TIMEOUT_S = 5, 80
 # A download takes an edge's control process about 2 ms, so a district of 5,000 cameras needs half of its core.
@@ -132,6 +131,7 @@ class ModelUpdater:
         self._minimum_version = self._announced_version = self._highest_version = 0
         self._has_new_version = asyncio.Event()
         self._is_outdated, self._is_withdrawn = asyncio.Event(), asyncio.Event()
+        self._edge_change = asyncio.get_running_loop().create_future()  # the next one
         self.is_current = False
         self.held = held
         runtime.fleet.add_listener(self._observe_statement)
@@ -144,6 +144,11 @@ class ModelUpdater:
             self._has_new_version.set()
         if version > self.held.version:
             self._is_outdated.set()
+
+    def observe_edge_change(self) -> None:
+        """Call this when the link has a new primary session."""
+        self._edge_change.set_result(None)
+        self._edge_change = asyncio.get_running_loop().create_future()
 
     async def follow_versions(self, minimum_version: int) -> None:
         """Reach `minimum_version`, the latest at this run's start, then follow the edge's versions until cancelled."""
@@ -248,7 +253,9 @@ class ModelUpdater:
                 except DpsplitError as error:
                     timeout_s = min(2 * timeout_s, _MAX_PART_TIMEOUT_S)
                     self._handle_failure(edge, str(error))
-            await asyncio.sleep(next(delays_s) if edge else _SESSION_POLL_INTERVAL_S)
+                await asyncio.sleep(next(delays_s))
+            else:
+                await asyncio.wait([self._edge_change])
         return None
 
     async def _fetch_part(
@@ -259,9 +266,10 @@ class ModelUpdater:
             self._runtime.client.call_method(edge, messages.GET_MODEL, request, timeout_s=timeout_s)
         )
         try:
-            while not (await asyncio.wait([call], timeout=_SESSION_POLL_INTERVAL_S))[0]:
+            while not call.done():
                 if is_first_edge and self._link.edge not in (None, edge):
                     raise UnavailableError("the device has moved to another edge")
+                await asyncio.wait([call, self._edge_change], return_when=asyncio.FIRST_COMPLETED)
             return call.result()
         finally:
             call.cancel()
