@@ -70,18 +70,22 @@ async def test_every_interface_names_the_cause_of_local_results(tmp_path):
             devices = await poll_until(fetch_devices, lambda items: select_late_alerts(items) == EXPECTED_ALERTS)
             text = await room.run_command("devices", "link-1")
             status = await room.run_command("status", "--json", expected_status=1)
+            token = (await room.run_command("tokens", "create", "test", "--json"))["token"]
+            headers = {"Authorization": f"Bearer {token}"}
+            api_rows = await (await page.request.get(f"{url}v1/cameras?device=link-1", headers=headers)).json()
             metrics = await room.fetch_metrics(room.configuration.edges[0])
             await page.set_viewport_size(PHONE_VIEWPORT)
             assert await list_overflowing_elements(page) == []
             await page.goto(f"{url}#/camera/link-1")
             await expect(get_part(page, "state")).to_have_text("Late")
             await expect(get_part(page, "facts")).to_contain_text(
-                "On time0.0%Local because oflink 100.0%Round trip160 ms"
+                "On time0.00%Local because oflink 100.0%Round trip160 ms"
             )
     assert [item["on_time_fraction"] for item in devices] == pytest.approx([0, 0, 1, 0, 0], abs=0.01)
     assert [item["round_trip_ms"] for item in devices] == [30, 40, 50, 160, 170]
     assert {item["network"] for item in devices} == {"large"}
     assert re.search(r"slow_link.* 0.00% +link 100.00% +160 +large", text)
+    assert (api_rows[0]["local_link_fraction"], api_rows[0]["on_time_fraction"]) == (1, 0)
     district, empty_district = status["districts"]
     assert (district["late_reason"], district["round_trip_ms"]) == ("link", 50)
     assert district["on_time_fraction"] == pytest.approx(0.2, abs=0.1)

@@ -246,7 +246,7 @@ def _describe_timeliness(timeliness: Timeliness | None) -> dict[str, Any]:
         "local_fractions": timeliness.compute_local_fractions(),
         "round_trip_ms": timeliness.round_trip_ms or None,
         "late_reason": reason,
-        "error": reason and f"{fraction:.1%} of the frames are on time, mainly because {_LATE_CAUSES[reason]}",
+        "error": reason and f"{fraction:.2%} of the frames are on time, mainly because {_LATE_CAUSES[reason]}",
     }
 
 

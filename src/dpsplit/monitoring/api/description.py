@@ -11,12 +11,14 @@ from dpsplit.monitoring.count_reports import MAX_REPORT_ROW_COUNT
 from dpsplit.monitoring.counts import CountRow, EventRow
 from dpsplit.monitoring.positions.cell_reports import CellRow
 from dpsplit.protocol.control_room_messages import CameraStatus
+from dpsplit.protocol.timeliness import LOCAL_REASONS
 
 _ERRORS = {
     "400": "The query is invalid or too large.",
     "401": "The token is absent, unknown, expired or revoked.",
     "503": "A server does not answer, or is busy. Repeat the request.",
 }
+LOCAL_FRACTION_COLUMNS = {reason: f"local_{reason}_fraction" for reason in LOCAL_REASONS}
 _LABEL_SCHEMA = {
     "type": ["string", "null"],
     "description": "A label. A key that another column has starts with label_.",
@@ -116,7 +118,9 @@ def _describe_camera_row() -> dict[str, Any]:
         "alerts": {"type": "string", "description": "The kinds of its alerts, separated by spaces."},
         "latitude": {"type": ["number", "null"]},
         "longitude": {"type": ["number", "null"]},
+        **{name: {"type": ["number", "null"]} for name in LOCAL_FRACTION_COLUMNS.values()},
     }
+    del properties["local_fractions"]
     return _describe_flat_row(properties)
 
 

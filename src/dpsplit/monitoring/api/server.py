@@ -3,6 +3,7 @@
 import asyncio
 import ipaddress
 import logging
+import operator
 import socket
 import ssl
 from collections.abc import Callable
@@ -23,7 +24,7 @@ from dpsplit.common.errors import (
     UnavailableError,
 )
 from dpsplit.monitoring import counts
-from dpsplit.monitoring.api.description import build_description
+from dpsplit.monitoring.api.description import LOCAL_FRACTION_COLUMNS, build_description
 from dpsplit.monitoring.api.parameters import CAMERA_PARAMETERS, CELL_PARAMETERS, COUNT_PARAMETERS, parse_parameters
 from dpsplit.monitoring.cameras import fetch_cameras
 from dpsplit.monitoring.count_reports import CountQuery, CountReport, format_csv, name_label_columns
@@ -186,11 +187,13 @@ class Api:
 
 def _build_camera_rows(cameras: list[CameraStatus], table: LabelTable) -> tuple[list[str], list[list[Any]]]:
     """Every cell is a scalar, which a data frame and a dashboard take as a column."""
-    fields = CameraStatus.__struct_fields__
+    status_fields = [name for name in CameraStatus.__struct_fields__ if name != "local_fractions"]
+    fields = [*status_fields, *LOCAL_FRACTION_COLUMNS.values()]
+    get_cells = operator.attrgetter(*status_fields)
     keys = [key for key in table.keys if key not in COORDINATE_LIMITS]
     rows = []
     for camera in cameras:
-        cells = list(msgspec.structs.astuple(camera))
+        cells = [*get_cells(camera), *map((camera.local_fractions or {}).get, LOCAL_FRACTION_COLUMNS)]
         cells[fields.index("alerts")] = " ".join(alert.kind for alert in camera.alerts)
         cells += [float(value) if value else None for value in table.get_values(camera.device_id, [*COORDINATE_LIMITS])]
         rows.append(cells + [value or None for value in table.get_values(camera.device_id, keys)])

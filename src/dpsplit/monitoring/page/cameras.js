@@ -16,11 +16,10 @@ export const CAMERA_COLUMNS = [
 const DETAIL_COLUMNS = [
   { label: "Round trip", className: "secondary number", getText: format.formatRoundTrip },
   { label: "Network", className: "secondary", getText: (camera) => camera.network },
-  { label: "Releases/s", className: "secondary number", getText: format.formatRate },
   { label: "Edge", className: "secondary", getText: (camera) => camera.edge },
   { label: "Profile", className: "secondary", getText: (camera) => camera.profile },
   { label: "Model", className: "secondary number", getText: (camera) => camera.model_version },
-  { label: "Spent", className: "secondary number", getText: format.formatSpend },
+  { label: "Spent", className: "secondary number", getText: format.formatSpentShare },
   { label: "Budget ends", className: "secondary", getText: (camera) => format.formatForecast(camera.runs_out_at_s) },
 ];
 

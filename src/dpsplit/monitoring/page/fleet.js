@@ -61,6 +61,17 @@ function describeServer({ role, name, error, software_version: hasAnswered }) {
   return `The ${formatWords(role)} server ${name} ${problem}.`;
 }
 
+const compareOnTime = (first, second) => first.on_time_fraction - second.on_time_fraction;
+
+/** Name the worst district of each cause, since one cause can affect hundreds. */
+function describeLateDistricts(districts) {
+  const late = districts.filter((district) => district.error).sort(compareOnTime);
+  return [...new Set(late.map((district) => district.late_reason))].map((reason) => {
+    const [worst, ...others] = late.filter((district) => district.late_reason === reason);
+    return `At ${worst.edge}, ${worst.error}.${others.length ? ` Other districts with that cause: ${formatCount(others.length)}.` : ""}`;
+  });
+}
+
 function listProblems(status) {
   const blocked = status.servers.filter((server) => server.blocked_by.length);
   const warnings = [
@@ -71,7 +82,7 @@ function listProblems(status) {
   ];
   return [
     ...status.servers.filter((server) => server.error).map((server) => [describeServer(server), "bad"]),
-    ...status.districts.filter((district) => district.error).map(({ edge, error }) => [`At ${edge}, ${error}.`, "bad"]),
+    ...describeLateDistricts(status.districts).map((text) => [text, "bad"]),
     ...warnings.filter(Boolean).map((text) => [text, "warning"]),
   ];
 }
@@ -82,7 +93,7 @@ function listTiles(status, alerted) {
   const enrolledCount = alerted ? Object.values(alerted.state_counts).reduce((sum, count) => sum + count) - alerted.state_counts.revoked : null;
   const alertCounts = Object.entries(alerted?.alert_counts ?? {}).filter(([, count]) => count);
   const measured = status?.districts.filter((district) => district.on_time_fraction != null) ?? [];
-  const [worst] = measured.sort((first, second) => first.on_time_fraction - second.on_time_fraction);
+  const [worst] = measured.sort(compareOnTime);
   return [
     {
       label: "On time, worst district",

@@ -24,6 +24,7 @@ export const formatPercent = (fraction) =>
   fraction > 0 && fraction < 0.0001 ? "under 0.01%" : `${(100 * fraction).toFixed(fraction < 0.1 ? 2 : 1)}%`;
 export const formatSpend = ({ feature_epsilon: budget, feature_epsilon_spent: spent }) =>
   budget ? `ε ${formatCount(spent)} (${formatPercent(spent / budget)})` : null;
+export const formatSpentShare = ({ feature_epsilon: budget, feature_epsilon_spent: spent }) => (budget ? formatPercent(spent / budget) : null);
 export const formatAlerts = (camera) => camera.alerts.map((alert) => capitalizeText(formatWords(alert.kind))).join(", ") || null;
 export const getCameraLink = (camera) => `#/camera/${camera.device_id}`;
 
@@ -50,7 +51,7 @@ export function formatDuration(durationS) {
 // A camera that releases its frames is not shown as working while many of its results are local.
 const isLate = (camera) => camera.state === "offloading" && (camera.on_time_fraction ?? 1) < MIN_CAMERA_ON_TIME_FRACTION;
 export const getStateTone = (camera) => (camera.is_edge_unreachable ? "warning" : isLate(camera) ? "bad" : STATES[camera.state].tone);
-export const formatOnTime = ({ on_time_fraction: fraction }) => (fraction == null ? null : `${(Math.floor(1000 * fraction + 1e-6) / 10).toFixed(1)}%`);
+export const formatOnTime = ({ on_time_fraction: fraction }) => (fraction == null ? null : `${(100 * fraction).toFixed(2)}%`);
 export const formatRoundTrip = ({ round_trip_ms: roundTripMs }) => (roundTripMs == null ? null : `${formatCount(roundTripMs)} ms`);
 
 /** List the reasons that have a share of the frames, the largest first. */
