@@ -17,6 +17,7 @@ import multiprocessing
 import os
 import random
 import secrets
+import shutil
 import sys
 import tempfile
 import time
@@ -24,10 +25,11 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from dpsplit.administration.operator_client import Enrollment, open_operator_client
 from dpsplit.clients.feed_client import call_any_service
+from dpsplit.clients.sum_client import fetch_group_sums
 from dpsplit.common.errors import UnavailableError
 from dpsplit.common.tasks import run_concurrently
+from dpsplit.configuration.deployment import load_configuration
 from dpsplit.configuration.endpoints import get_partition
 from dpsplit.edge.reporting.exchange import Crossing, FeedCommand, FeedOutput, Occupancy, StreamSummary
 from dpsplit.edge.reporting.layout_copy import LayoutCopy
@@ -42,8 +44,6 @@ from dpsplit.launcher.initialization import build_deployment_table
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.launcher.roles import raise_open_file_limit
 from dpsplit.monitoring.cameras import apply_layouts
-from dpsplit.monitoring.counts import fetch_counts
-from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.camera_layout import CameraLayout, Line
 from dpsplit.protocol.codec import decode_message, encode_message
@@ -58,6 +58,7 @@ from dpsplit.protocol.control_room_messages import (
 from dpsplit.protocol.feed_messages import LIVENESS_INTERVAL_S, StreamLiveness
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.partitions import Partition
+from dpsplit.protocol.sum_messages import SumsRequest
 from dpsplit.scenes.sprites import CLASS_NAMES
 from dpsplit.simulation.feed_observer import LAYOUT
 from dpsplit.transport.rpc_client import retry_unavailable
@@ -66,6 +67,7 @@ from dpsplit.transport.runtime import Runtime
 import numpy as np
 import psutil
 import uvloop
+from benchmarks.count_queries import enroll_fleet
 from tests.support.broker import serve_broker, subscribe_to_topic
 from tests.support.control_room import DEFAULT_ROLES, ControlRoom, poll_until, run_edge_feed
 
@@ -387,11 +389,11 @@ async def measure_line_changes(room: ControlRoom, device_ids: list[str], line_ti
 
 
 async def count_wrong_cameras(room: ControlRoom, expected_totals: dict[str, int], start_minute: int) -> int:
-    totals = dict.fromkeys(expected_totals, 0)
-    async for page in fetch_counts(room.monitor, CountsRequest([start_minute, 2**30])):
-        for series in page.series:
-            totals[series.device_id] += int(series.values[0] or 0) if series.kind == "line" else 0
-    return sum(totals[name] != total for name, total in expected_totals.items())
+    groups = {device_id: index for index, device_id in enumerate(expected_totals)}
+    request = SumsRequest([start_minute, 2**30], groups, merges_shapes=True, kinds=("line",))
+    sums = (await fetch_group_sums(room.monitor, request)).sums
+    totals = np.bincount(np.array(sums.subjects, np.intp), sums.measures.total[:, 0], len(groups))
+    return int((totals != list(expected_totals.values())).sum())
 
 
 def build_districts(device_ids: list[str], edge_count: int, crossings_per_s: float) -> dict[str, District]:
@@ -415,16 +417,45 @@ def group_districts(districts: dict[str, District], count: int) -> list[dict[str
     return groups
 
 
-async def measure_fleet(directory: Path, options: argparse.Namespace) -> dict[str, Any]:
+def list_partitions(options: argparse.Namespace) -> dict[str, str]:
+    """Return the partition of each service, copy after copy."""
+    count = options.partitions
+    return {f"feed-{copy}-{index}": f"{index}/{count}" for copy in range(options.replicas) for index in range(count)}
+
+
+def list_devices(options: argparse.Namespace) -> list[str]:
+    return [f"camera-{index:05}" for index in range(options.cameras)]
+
+
+async def create_deployment(directory: Path, options: argparse.Namespace) -> dict[str, Any]:
+    """Enroll the cameras, draw their lines, and store their history."""
     overrides = {
         "feed": {"port": next(generate_free_ports())},
         "edges": build_deployment_table(edge_count=options.edges)["edges"],
     }
-    count = options.partitions or 1 << ((options.cameras - 1) // PARTITION_CAMERA_COUNT).bit_length()
-    copies = [[f"feed-{copy}-{index}" for index in range(count)] for copy in range(options.replicas)]
-    partitions = {name: f"{index}/{count}" for names in copies for index, name in enumerate(names)}
+    partitions, device_ids = list_partitions(options), list_devices(options)
     room = ControlRoom(directory, overrides, service_names=list(partitions), partitions=partitions)
-    device_ids = [f"camera-{index:05}" for index in range(options.cameras)]
+    with ProcessPoolExecutor(options.processes, multiprocessing.get_context("spawn")) as executor:
+        paths = [directory / "data" / "feed" / name / database.FILE_NAME for name in partitions]
+        arguments = (
+            paths,
+            [device_ids] * len(paths),
+            map(get_partition, room.configuration.feed_services),
+            [options.history_hours] * len(paths),
+        )
+        await asyncio.to_thread(list, executor.map(fill_history, *arguments))
+    async with room.run_servers(DEFAULT_ROLES[:2]):
+        await enroll_fleet(room, device_ids)
+        await asyncio.gather(*(room.start_server(name=name) for name in partitions))
+        print("enrolled", file=sys.stderr)
+        start_s = time.monotonic()
+        await apply_layouts(room.operator, dict.fromkeys(device_ids, LAYOUT))
+        return {"import_lines_s": round(time.monotonic() - start_s, 1)}
+
+
+async def measure_fleet(directory: Path, options: argparse.Namespace, metrics: dict[str, Any]) -> dict[str, Any]:
+    room = ControlRoom(directory, configuration=load_configuration(directory))
+    partitions, device_ids = list_partitions(options), list_devices(options)
     districts, context = (
         build_districts(device_ids, options.edges, options.crossings_per_s),
         multiprocessing.get_context("spawn"),
@@ -454,33 +485,16 @@ async def measure_fleet(directory: Path, options: argparse.Namespace) -> dict[st
         first = json.loads(payload[payload.index(b"[") + 1 : payload.index(b"}") + 1])
         return payload.count(b'"track_id"'), time.time() - first["time_s"]
 
-    with ProcessPoolExecutor(options.processes, context) as executor:
-        paths = [data_directory / "feed" / name / database.FILE_NAME for name in partitions]
-        arguments = (
-            paths,
-            [device_ids] * len(paths),
-            map(get_partition, configuration.feed_services),
-            [options.history_hours] * len(paths),
-        )
-        await asyncio.to_thread(list, executor.map(fill_history, *arguments))
     async with serve_broker(room, directory), room.run_servers(DEFAULT_ROLES[:2]):
-        async with open_operator_client(room.operator) as client:
-            plan = build_default_plan(room.configuration)
-            await client.enroll_devices({name: Enrollment(secrets.token_bytes(32), plan) for name in device_ids})
-        await asyncio.gather(*(room.start_server(name=name) for name in partitions))
-        print("enrolled", file=sys.stderr)
-        start_s = time.monotonic()
-        await apply_layouts(room.operator, dict.fromkeys(device_ids, LAYOUT))
-        metrics: dict[str, Any] = {"import_lines_s": round(time.monotonic() - start_s, 1)}
-        print(json.dumps(metrics), file=sys.stderr)
-        for name in partitions:
-            await room.kill_server(name=name)
         await asyncio.gather(*(asyncio.to_thread(process.start) for process in processes))
         await asyncio.to_thread(barrier.wait)
         sizes_mb = [sum(path.stat().st_size for path in item.iterdir()) / 1e6 for item in data_directory.glob("edge/*")]
         metrics["backlog_mb"] = {"all_edges": round(sum(sizes_mb)), "largest_edge": round(max(sizes_mb, default=0))}
         await asyncio.gather(*(room.start_server(name=name) for name in partitions))
-        service = [psutil.Process(room.launcher.processes[Role.FEED, name].process_id) for name in copies[0]]
+        service = [
+            psutil.Process(room.launcher.processes[Role.FEED, name].process_id)
+            for name in list(partitions)[: options.partitions]
+        ]
         metrics["drain"] = await measure_drain(room, device_ids) | {"cpu_s": round(measure_cpu_s(service))}
         print(json.dumps(metrics), file=sys.stderr)
         async with subscribe_to_topic(room, "dpsplit/crossings/+", decode_payload=describe_message) as (_, messages):
@@ -499,7 +513,7 @@ async def measure_fleet(directory: Path, options: argparse.Namespace) -> dict[st
         print(json.dumps(metrics), file=sys.stderr)
         metrics["edge_cores"] = round((measure_cpu_s(edges) - start_edge_cpu_s) / elapsed_s, 1)
         metrics["line_change_s"] = await measure_line_changes(room, device_ids, line_times)
-        metrics["partition_count"] = count
+        metrics["partition_count"] = options.partitions
         metrics["load_average"] = round(os.getloadavg()[0])
         await asyncio.to_thread(barrier.wait)
         totals = {name: total for _ in processes for name, total in (await asyncio.to_thread(results.get)).items()}
@@ -519,19 +533,27 @@ def main() -> None:
     parser.add_argument("--processes", type=int, help="that run the edges; default: one per 25,000 cameras, at least 6")
     parser.add_argument("--crossings-per-s", type=float, default=21_000)
     parser.add_argument("--backlog-minutes", type=int, default=60, choices=range(61), metavar="0..60")
-    parser.add_argument("--duration", type=float, default=120, help="seconds of queries")
+    parser.add_argument("--duration", type=float, default=120, help="seconds of queries; 0 only enrolls")
     parser.add_argument("--partitions", type=int, help=f"default: one per {PARTITION_CAMERA_COUNT:,} cameras")
     parser.add_argument("--replicas", type=int, default=1, help="of each partition; the costs are those of the first")
     parser.add_argument("--burst-queries", type=int, default=0, help=f"simultaneous ones, every {BURST_INTERVAL_S} s")
     parser.add_argument("--history-hours", type=int, default=MONTH_HOUR_COUNT, help="of the first cameras")
+    parser.add_argument("--data-directory", type=Path, help="keeps the enrolled fleet for runs with the same options")
     parser.add_argument("--json", action="store_true", help="the output is always JSON")
     options = parser.parse_args()
     options.edges = options.edges or 24 * max(1, options.cameras // 40_000)
     options.processes = options.processes or max(6, options.cameras // 25_000)
     raise_open_file_limit()
+    options.partitions = options.partitions or 1 << ((options.cameras - 1) // PARTITION_CAMERA_COUNT).bit_length()
     with tempfile.TemporaryDirectory() as directory:
-        print(json.dumps(metrics := uvloop.run(measure_fleet(Path(directory), options))))
-    raise SystemExit(metrics["wrong_camera_count"] > 0)
+        enrolled_directory = (options.data_directory or Path(directory) / "enrolled").resolve()
+        metrics = {} if enrolled_directory.exists() else uvloop.run(create_deployment(enrolled_directory, options))
+        if options.duration:
+            metrics = uvloop.run(
+                measure_fleet(shutil.copytree(enrolled_directory, Path(directory) / "run"), options, metrics)
+            )
+    print(json.dumps(metrics))
+    raise SystemExit(metrics.get("wrong_camera_count", 0) > 0)
 
 
 if __name__ == "__main__":

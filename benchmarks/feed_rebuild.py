@@ -2,14 +2,17 @@
 
 The last `--hours` have every camera. The rest of `--days` has the coverage of 24 edges and one camera, since a fleet's
 90 days take 110 GB. At the end, the rebuilt service's answer for a sample of cameras must equal what was stored.
+With `--crossings-per-s`, the edges of `feed_cost.py` report for all cameras during the rebuild.
 """
 
 import argparse
 import asyncio
 import contextlib
 import json
+import multiprocessing
 import tempfile
 import time
+from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
 
@@ -18,17 +21,22 @@ from dpsplit.configuration.deployment import load_configuration
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.feed import count_records, database
 from dpsplit.feed.count_writer import CountWriter
+from dpsplit.launcher.initialization import build_deployment_table
+from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.control_room_messages import QUERY_COUNTS, CountsRequest
 from dpsplit.protocol.identity import Role
+from dpsplit.simulation.feed_observer import LAYOUT
 
 import numpy as np
 import uvloop
-from benchmarks.feed_cost import NAMES_BY_VERSION, SHAPE_NAMES, SKEW
-from tests.support.control_room import ControlRoom
+from benchmarks.count_queries import enroll_fleet
+from benchmarks.feed_cost import NAMES_BY_VERSION, SHAPE_NAMES, SKEW, build_districts, group_districts, run_edges
+from tests.support.control_room import ControlRoom, poll_until
 
 EDGE_COUNT = 24
 CROSSINGS_PER_CAMERA_MINUTE = 10.5
+EDGE_PROCESS_COUNT = 2
 SAMPLE_CAMERA_COUNT = 20
 CLASS_NAMES = NAMES_BY_VERSION[1]
 LINE_SERIES = [count_messages.get_line_series(*item) for item in np.ndindex(2, len(CLASS_NAMES), 2)]
@@ -72,8 +80,30 @@ async def wait_for_answer(room: ControlRoom, service: Endpoint, request: CountsR
         await asyncio.sleep(0.2)
 
 
+@contextlib.asynccontextmanager
+async def run_load(room: ControlRoom, device_ids: list[str], crossings_per_s: float) -> AsyncIterator[None]:
+    """Enter the block once the first service has crossings."""
+    await apply_layouts(room.operator, dict.fromkeys(device_ids, LAYOUT))
+    context = multiprocessing.get_context("spawn")
+    districts = build_districts(device_ids, EDGE_COUNT, crossings_per_s)
+    arguments = device_ids, 0, context.Barrier(EDGE_PROCESS_COUNT + 1), context.Queue(), context.Queue()
+    processes = [
+        context.Process(target=run_edges, args=(room.configuration, group, *arguments), daemon=True)
+        for group in group_districts(districts, EDGE_PROCESS_COUNT)
+    ]
+    try:
+        await asyncio.gather(*(asyncio.to_thread(process.start) for process in processes))
+        request = CountsRequest([int(time.time() // 60), 2**30], districts["edge-0"].device_ids[0])
+        await poll_until(lambda: wait_for_answer(room, room.configuration.feed_services[0], request), timeout_s=300)
+        yield
+    finally:
+        for process in processes:
+            process.kill()
+
+
 async def measure_copies(directory: Path, options: argparse.Namespace) -> dict[str, Any]:
-    room = ControlRoom(directory)
+    edges = build_deployment_table(edge_count=EDGE_COUNT)["edges"]
+    room = ControlRoom(directory, {"edges": edges})
     path, device_ids = (
         directory / "data/feed/feed" / database.FILE_NAME,
         [f"c{index}" for index in range(options.cameras)],
@@ -82,18 +112,23 @@ async def measure_copies(directory: Path, options: argparse.Namespace) -> dict[s
     hours, oldest_hour = range(end_hour - options.hours, end_hour), int(time.time() // 3600) - 24 * options.days + 2
     sample_indexes, metrics = range(1, options.cameras, options.cameras // SAMPLE_CAMERA_COUNT), {}
     write_hours(path, device_ids[:1], range(oldest_hour, hours[0]))
-    async with room.run_servers((Role.STORE, Role.ACCOUNTANT, Role.COORDINATOR)):
+    async with room.run_servers((Role.STORE, Role.ACCOUNTANT, Role.COORDINATOR)), contextlib.AsyncExitStack() as stack:
         await room.start_server()
         await room.run_command("backup", "base")
         await room.kill_server()
         totals = await asyncio.to_thread(write_hours, path, device_ids, hours)
         await room.start_server()
-        await room.enroll_devices(*(device_ids[index] for index in sample_indexes), layout=None)
+        await enroll_fleet(room, device_ids)
         start_s = time.monotonic()
         result = await room.run_command("backup", "daily", "--base", "base", "--json")
         metrics |= {"backup_s": round(time.monotonic() - start_s, 1), "backup_mb": result["size_bytes"] // 10**6}
         await room.run_command("feed", "init", "--name", "second")
-        second = load_configuration(directory).feed_services[1]
+        room.configuration = load_configuration(directory)
+        if options.crossings_per_s:
+            await room.kill_server()  # so that it reads its peer's address
+            await room.start_server()
+            await stack.enter_async_context(run_load(room, device_ids, options.crossings_per_s))
+        second = room.configuration.feed_services[1]
         await room.start_server(name="second")
         start_s = time.monotonic()
         for name, start_hour in ("newest_hour_s", hours[-1]), ("full_hours_s", hours[0]), ("all_hours_s", oldest_hour):
@@ -111,6 +146,7 @@ def main() -> None:
     parser.add_argument("--hours", type=int, default=24, help="that have every camera")
     parser.add_argument("--age-hours", type=int, default=0, help="of the newest; from 25 on, no snapshot has them")
     parser.add_argument("--days", type=int, default=90)
+    parser.add_argument("--crossings-per-s", type=float, default=7000, help="0 runs no edge")
     parser.add_argument("--json", action="store_true", help="the output is always JSON")
     with tempfile.TemporaryDirectory() as directory:
         print(json.dumps(metrics := uvloop.run(measure_copies(Path(directory), parser.parse_args()))))

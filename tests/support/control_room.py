@@ -67,12 +67,14 @@ async def run_edge_feed(runtime, exchange, wrap_handler=lambda handler: handler)
 
 
 class ControlRoom:
-    def __init__(self, directory, overrides=None, *, service_names=("feed",), partitions=None):
-        """`partitions` has the partition of each service that does not hold every camera."""
+    def __init__(self, directory, overrides=None, *, service_names=("feed",), partitions=None, configuration=None):
+        """`partitions` has the services that do not hold every camera. `configuration` is of an existing deployment."""
         self.directory, self._runtimes = directory, []
         tables = [build_feed_service_table(name, (partitions or {}).get(name)) for name in service_names]
         overrides = {"feed_services": tables} | (overrides or {})
-        self.configuration = initialize_deployment(directory, build_deployment_table(edge_count=2) | overrides)
+        self.configuration = configuration or initialize_deployment(
+            directory, build_deployment_table(edge_count=2) | overrides
+        )
         self.launcher = Launcher(ServerProgram, [str(directory)], directory / "logs")
         self.operator, self.monitor = self.build_runtime(Role.OPERATOR), self.build_runtime(Role.MONITOR)
 

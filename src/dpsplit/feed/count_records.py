@@ -3,7 +3,6 @@
 import hashlib
 import zlib
 from collections.abc import Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from numpy.typing import NDArray
@@ -26,7 +25,7 @@ SHARD_COUNT = 16
 _KEY_FIELDS = ("layout_id", "class_set_id", "series", "minute")
 _COMPRESSED_FIELDS = ("minute", "class_set_id", "series", "total", "peak")
 _MAX_HOUR_BYTES = 2**26
-_CHECK_THREAD_COUNT = 2
+_CRC_RESIDUE = 0x2144DF1C  # the CRC-32 of any bytes that end with their own
 
 Records = NDArray[np.void]
 
@@ -90,9 +89,13 @@ def split_layouts(records: Records) -> Iterable[tuple[int, Records]]:
 
 
 def compress_records(records: Records) -> bytes:
-    """Encode the sorted records of one layout. Equal byte positions are made adjacent, so that they compress well."""
+    """Encode the sorted records of one layout. Equal byte positions are made adjacent, so that they compress well.
+
+    A CRC-32 follows the compressed stream, so that a copy can verify it without decompressing it.
+    """
     columns = np.array([records[name] for name in _COMPRESSED_FIELDS], "<i8")
-    return zlib.compress(columns.view(np.uint8).reshape(-1, 8).T.tobytes(), 1)
+    content = zlib.compress(columns.view(np.uint8).reshape(-1, 8).T.tobytes(), 1)
+    return content + zlib.crc32(content).to_bytes(4, "little")
 
 
 def _decompress_content(content: bytes) -> bytes:
@@ -103,19 +106,11 @@ def _decompress_content(content: bytes) -> bytes:
 
 
 def check_compressed_contents(contents: Iterable[bytes]) -> None:
-    """Raise InvalidInputError if a result of `compress_records` differs from its checksum.
-
-    This is three quarters of the time of copying an hour, and zlib releases the interpreter lock, so threads share it.
-    """
-
-    def check_part(part: list[bytes]) -> None:
-        for content in part:
-            _decompress_content(content)
-
-    rows = list(contents)
+    """Raise InvalidInputError if a result of `compress_records` is damaged. Those of release 0.3 have no CRC-32."""
     try:
-        with ThreadPoolExecutor(_CHECK_THREAD_COUNT) as executor:
-            list(executor.map(check_part, (rows[index::_CHECK_THREAD_COUNT] for index in range(_CHECK_THREAD_COUNT))))
+        for content in contents:
+            if zlib.crc32(content) != _CRC_RESIDUE:
+                _decompress_content(content)
     except (zlib.error, ValueError) as error:
         raise InvalidInputError(f"malformed records of counts: {error}") from error
 
