@@ -16,7 +16,7 @@ from dpsplit.administration.backup_file import read_header
 from dpsplit.common.errors import UnavailableError
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.configuration.endpoints import get_partition
-from dpsplit.feed import database
+from dpsplit.feed import database, snapshots
 from dpsplit.feed.count_queries import query_counts
 from dpsplit.feed.server import run_feed_service
 from dpsplit.launcher.feed_setup import build_feed_service_table
@@ -221,6 +221,38 @@ async def test_every_answer_is_right_while_a_service_is_split_and_its_parts_fail
 
         expected_event_count = sum(ledger.found.values()) - HISTORY_HOUR_COUNT * len(DEVICE_IDS)
         await poll_until(lambda: asyncio.sleep(0, len(set(list_event_keys()))), expected_event_count.__eq__)
+
+
+class SnapshotNetwork(Network):
+    """Holds the pages of a snapshot from its first coverage on, until `is_released` is set."""
+
+    def __init__(self):
+        self.is_holding, self.is_released = False, asyncio.Event()
+
+    async def exchange(self, endpoint, method_name, request, send):
+        if method_name != snapshots.READ_SNAPSHOT.name:
+            return await send()
+        if self.is_holding:
+            await self.is_released.wait()
+        response = await send()
+        self.is_holding |= "coverage" in decode_message(response, snapshots.SnapshotPage).tables
+        return response
+
+
+async def test_a_service_answers_for_the_newest_hour_of_an_unfinished_snapshot_and_for_no_other(tmp_path, monkeypatch):
+    monkeypatch.setattr(snapshots, "_PAGE_TIMEOUT_S", 300)
+    room, network = ControlRoom(tmp_path, service_names=("feed", "second")), SnapshotNetwork()
+    write_history(room, hours := [int(time.time() // 3600) - age for age in (3, 4, 5)])
+    second = room.configuration.feed_services[1]
+    async with room.run_servers(DEFAULT_ROLES[:2]):
+        await room.start_server()
+        async with run_in_background(run_feed_service(room.build_runtime(Role.FEED, "second", network=network))):
+            newest_minutes = [60 * hours[0], 60 * hours[0] + 60]
+            totals = await poll_until(lambda: fetch_service_totals(room, second, newest_minutes))
+            assert totals == dict.fromkeys(DEVICE_IDS, 1)
+            assert await fetch_service_totals(room, second, [60 * hours[1], newest_minutes[1]]) is None
+            network.is_released.set()
+            assert await poll_until(lambda: fetch_service_totals(room, second)) == dict.fromkeys(DEVICE_IDS, 3)
 
 
 # Each camera has had 20 sessions in 40 hours. The edge also has a session that repeats the first one's crossing.

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from dpsplit.common.errors import InvalidInputError, UnavailableError
@@ -15,7 +16,7 @@ from dpsplit.edge.reporting.layout_copy import LayoutCopy, LayoutSubscription
 from dpsplit.edge.reporting.liveness_queue import LivenessQueue, distribute_items
 from dpsplit.edge.reporting.report_log import ReportLog
 from dpsplit.edge.reporting.report_outbox import ReportOutbox
-from dpsplit.feed import camera_setups, count_copies, database, layout_supply, snapshots
+from dpsplit.feed import camera_setups, count_copies, count_records, database, layout_supply, snapshots
 from dpsplit.feed.count_queries import query_counts
 from dpsplit.feed.state_thread import StateThread
 from dpsplit.launcher.feed_setup import add_feed_service, parse_partitions
@@ -288,6 +289,14 @@ async def test_late_and_repeated_reports_add_exactly_to_a_snapshot(partition):
         assert sorted(filter(None, totals)) == [3] * 3 + [4] * 9
 
 
+def test_a_row_is_verified_with_and_without_its_crc():
+    content = count_records.compress_records(np.ones(100, count_records.RECORD_DTYPE))
+    count_records.check_compressed_contents([content, content[:-4]])
+    for row in content, content[:-4]:
+        with pytest.raises(InvalidInputError):
+            count_records.check_compressed_contents([row[:20] + bytes([row[20] ^ 1]) + row[21:]])
+
+
 async def test_an_edge_that_returns_after_days_adds_exactly_to_the_minute_of_its_last_stored_report():
     with open_service() as source, open_service() as target:
         for sequence in 100, 200, 300:
@@ -309,6 +318,7 @@ async def test_a_snapshot_that_fails_at_any_page_leaves_no_count_to_be_doubled()
         for index in range(page_count):
             with open_service() as target:
                 await copy_snapshot(source, target, ALL_CAMERAS, failing_page_index=index)
+                assert target.connection.execute("SELECT * FROM coverage").fetchall() == []
                 target.store_reports(source.edge.reports)
                 assert [item.values for item in query_series(target) if any(item.values)] == [
                     item.values for item in query_series(source) if any(item.values)

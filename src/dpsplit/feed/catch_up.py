@@ -196,6 +196,10 @@ class CatchUp:
 
         With `is_immediate`, the caller has made sure of that before, or merges the answers of all replicas.
         """
+        if self._thread.state.is_copying_snapshot and await self._has_hours_of_peers(
+            start_minute, end_minute, is_partial=True
+        ):
+            return True
         if await self._wait_for_minutes(start_minute, end_minute, is_immediate=is_immediate):
             return True  # so that the client also asks a peer that this service does not reach
         await (self.wait_for_start() if is_immediate else self.wait_until_current())
@@ -287,16 +291,22 @@ class CatchUp:
         await wait_with_timeout(self._wait_until(lambda: are_stored() or not is_before_backlog()), _MAX_EDGE_WAIT_S)
         if not (self._has_server_list and are_stored() and is_before_backlog()):
             return False
+        return await self._has_hours_of_peers(start_minute, end_minute, is_partial=False)
+
+    async def _has_hours_of_peers(self, start_minute: int, end_minute: int, *, is_partial: bool) -> bool:
+        """With `is_partial`, no edge has been read, so every peer must answer, and have read the edges itself."""
         hours = start_minute // 60, (end_minute - 1) // 60
         peers = filter(self._is_peer, self._runtime.fleet.get_endpoints(Role.FEED))
-        return all(await asyncio.gather(*(self._has_peer_hours(peer, hours) for peer in peers)))
+        return all(await asyncio.gather(*(self._has_peer_hours(peer, hours, is_partial=is_partial) for peer in peers)))
 
-    async def _has_peer_hours(self, peer: Endpoint, hours: NumberRange) -> bool:
+    async def _has_peer_hours(self, peer: Endpoint, hours: NumberRange, *, is_partial: bool) -> bool:
         """The last copied hours may have yet to be copied again, which their coverage does not show."""
         try:
             response = await self._call_peer(peer, READ_COVERAGE, CoverageRequest(hours=hours))
         except DpsplitError:
-            return True
+            return not is_partial
+        if is_partial and response.has_backlog:
+            return False
 
         def has_hours() -> bool:
             connection, min_hour = self._thread.state.connection, max(hours[0], self._thread.state.get_min_hour())

@@ -11,7 +11,7 @@ import secrets
 import sqlite3
 import sys
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Awaitable, Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from typing import NoReturn, TypeVar
 
@@ -91,6 +91,7 @@ _THREAD_SWITCH_INTERVAL_S = 0.0005
 _GC_THRESHOLD_OBJECT_COUNT = 50_000
 
 ResultT = TypeVar("ResultT")
+_CountsT = TypeVar("_CountsT", bound=messages.CountsResponse | SumsResponse | MinutesResponse)
 
 _logger = logging.getLogger(__name__)
 
@@ -359,36 +360,41 @@ class _FeedService:
 
     async def _query_counts(self, caller: Identity, request: messages.CountsRequest) -> messages.CountsResponse:
         await self._require_devices([request.device_id] if request.device_id else [])
-        is_immediate = bool(request.first_device_id or request.is_merged)
-        may_be_outdated = await self._wait_for_counts(request.boundaries, is_immediate=is_immediate)
-        response = await self._read_database(
-            lambda reader: repeat_read(lambda: count_queries.query_counts(reader, request, self._hourly.directory)),
-            can_batch=request.device_id is not None,
+
+        def query_counts(reader: sqlite3.Connection) -> messages.CountsResponse:
+            return repeat_read(lambda: count_queries.query_counts(reader, request, self._hourly.directory))
+
+        return await self._read_counts(
+            request.boundaries,
+            lambda: self._read_database(query_counts, can_batch=request.device_id is not None),
+            is_immediate=bool(request.first_device_id or request.is_merged),
         )
-        response.may_be_outdated = may_be_outdated or self._hourly.may_lack_hours(request.boundaries[0])
-        return response
 
     async def _sum_counts(self, caller: Identity, request: SumsRequest) -> SumsResponse:
-        may_be_outdated = await self._wait_for_counts(request.boundaries, is_immediate=False)
         services = self._runtime.fleet.get_endpoints(Role.FEED)
         local_partitions = {get_partition(item) for item in services if item.host == self._runtime.endpoint.host}
         partition_count = len(local_partitions | {self._state.partition})
-        response = await self._aggregator.sum_page(request, self._hourly.directory, partition_count)
-        response.may_be_outdated = may_be_outdated or self._hourly.may_lack_hours(request.boundaries[0])
-        return response
+        return await self._read_counts(
+            request.boundaries, lambda: self._aggregator.sum_page(request, self._hourly.directory, partition_count)
+        )
 
     async def _read_minutes(self, caller: Identity, request: MinutesRequest) -> MinutesResponse:
         await self._require_devices(request.device_ids)
-        end_minute = request.first_minute + request.minute_count
-        may_be_outdated = await self._catch_up.wait_for_counts(request.first_minute, end_minute)
-        response = await self._aggregator.read_minutes(request)
-        response.may_be_outdated = may_be_outdated
-        return response
+        boundaries = [request.first_minute, request.first_minute + request.minute_count]
+        return await self._read_counts(boundaries, lambda: self._aggregator.read_minutes(request))
 
-    async def _wait_for_counts(self, boundaries: list[int], *, is_immediate: bool) -> bool:
-        """Return whether another replica may have more counts."""
+    async def _read_counts(
+        self, boundaries: list[int], read: Callable[[], Awaitable[_CountsT]], *, is_immediate: bool = False
+    ) -> _CountsT:
+        """Return `read()` once these minutes may be answered, and state whether another replica may have more."""
+        failed_snapshot_count, is_partial = self._state.failed_snapshot_count, self._state.is_copying_snapshot
         may_be_outdated = await self._catch_up.wait_for_counts(boundaries[0], boundaries[-1], is_immediate=is_immediate)
-        return may_be_outdated or self._hourly.may_lack_hours(boundaries[0])
+        may_be_outdated = may_be_outdated or self._hourly.may_lack_hours(boundaries[0])
+        response = await read()
+        if is_partial and failed_snapshot_count != self._state.failed_snapshot_count:
+            raise UnavailableError("the feed service has dropped the unfinished snapshot that this query was reading")
+        response.may_be_outdated = may_be_outdated or self._hourly.may_lack_hours(boundaries[0])
+        return response
 
     async def _list_cameras(self, caller: Identity, request: messages.CamerasRequest) -> messages.CamerasResponse:
         await self._require_devices(request.device_ids or [])

@@ -2,7 +2,8 @@
 
 A snapshot has the numbers of the stored reports, and the rows of the hours that the edges may still have reports of:
 the last ones, and the last of each absent edge. Later reports add to these exactly. Until a snapshot's last page is
-stored, `partial_snapshot` marks its rows as unusable.
+stored, `partial_snapshot` marks it as one to which no report may be added. Closed hours come newest first, each
+followed by its coverage, so that the service can answer for them meanwhile.
 """
 
 import asyncio
@@ -40,7 +41,8 @@ _SELECT_HOURS = """
     SELECT max(hour) FROM coverage WHERE (edge, run_id) IN (SELECT edge, run_id FROM runs WHERE rowid IN
     (SELECT max(rowid) FROM runs GROUP BY edge)) GROUP BY edge
 """
-_IS_SELECTED_HOUR = "hour IN (SELECT value FROM json_each(?))"
+_IN_ARRAY = "IN (SELECT value FROM json_each(?))"
+_SELECT_RECENT_COUNTS = "SELECT minute, layout_id, CAST(records AS BLOB), checksum FROM recent_counts WHERE"
 
 Table = Literal[
     "class_sets", "layouts", "late_hours", "gaps", "claim_log", "evicted_claims",
@@ -73,7 +75,7 @@ class SnapshotReaders:
 
     def open_reader(self, request: SnapshotRequest) -> Generator[SnapshotPage]:
         if not request.cursor:
-            return _generate_pages(self._path, request.partition, int(self._get_time_s() // 3600) - _HOUR_COUNT)
+            return _generate_pages(self._path, request.partition, int(self._get_time_s() // 3600))
         if request.cursor not in self._readers:
             raise UnavailableError("the snapshot has expired")
         return self._readers.pop(request.cursor)
@@ -87,7 +89,7 @@ class SnapshotReaders:
             self._readers.pop(cursor).close()
 
 
-def _generate_pages(path: Path, partition: Partition, min_hour: int) -> Generator[SnapshotPage]:
+def _generate_pages(path: Path, partition: Partition, open_hour: int) -> Generator[SnapshotPage]:
     with database.open_reader(path) as connection:
         execute = connection.execute
         if execute("SELECT 1 FROM partial_snapshot").fetchone():
@@ -111,26 +113,39 @@ def _generate_pages(path: Path, partition: Partition, min_hour: int) -> Generato
         query = "SELECT shard, min_minute, max_minute, CAST(records AS BLOB), checksum FROM pending_counts"
         for rows in _read_batches(execute(query)):
             yield _build_page("pending_counts", count_tables.select_pending_rows(rows, members))
-        query = "SELECT minute, layout_id, CAST(records AS BLOB), checksum FROM recent_counts"
-        for rows in _read_batches(execute(query)):
-            rows = [row for row in rows if row[1] in layout_ids]
-            count_tables.join_intact_rows(row[2:] for row in rows)
-            yield _build_page("recent_counts", rows)
-        hours = json.dumps([hour for (hour,) in execute(_SELECT_HOURS, [min_hour])])
-        query = f"SELECT hour, layout_id, CAST(records AS BLOB) FROM archived_counts WHERE {_IS_SELECTED_HOUR}"
-        for rows in _read_batches(execute(query, [hours])):
-            rows = [row for row in rows if row[1] in layout_ids]
-            count_records.check_compressed_contents(row[2] for row in rows)
-            yield _build_page("archived_counts", rows)
+        hours = [hour for (hour,) in execute(_SELECT_HOURS, [open_hour - _HOUR_COUNT])]
+        for hour in sorted(hours, key=lambda hour: (hour >= open_hour, -hour)):
+            yield from _generate_hour(connection, hour, layout_ids)
+        query = (
+            f"{_SELECT_RECENT_COUNTS} minute IN (SELECT minute FROM recent_counts WHERE minute / 60 NOT {_IN_ARRAY})"
+        )
+        yield from _generate_recent_counts(execute(query, [json.dumps(hours)]), layout_ids)
         if execute("SELECT text FROM stored_partition").fetchone() == (str(partition),):
             # A `crossing_count` above 0 says that the reader does not publish the report.
             query = "SELECT position, time_s, edge, run_id, number, 1, content FROM relayed_reports"
             for rows in _read_batches(execute(query)):
                 yield _build_page("relayed_reports", rows)
-        query = f"SELECT NULL, hour, edge, run_id, stored_count, 0 FROM coverage WHERE {_IS_SELECTED_HOUR}"
-        last_page = _build_page("coverage", execute(f"{query} AND stored_count > 0", [hours]))
-        last_page.tables["runs"] = list(map(list, execute("SELECT * FROM runs ORDER BY rowid")))
+        last_page = _build_page("runs", execute("SELECT * FROM runs ORDER BY rowid"))
     yield SnapshotPage(last_page.tables, 0)
+
+
+def _generate_hour(connection: sqlite3.Connection, hour: int, layout_ids: set[int]) -> Generator[SnapshotPage]:
+    cursor = connection.execute(f"{_SELECT_RECENT_COUNTS} minute BETWEEN 60 * ?1 AND 60 * ?1 + 59", [hour])
+    yield from _generate_recent_counts(cursor, layout_ids)
+    query = "SELECT hour, layout_id, CAST(records AS BLOB) FROM archived_counts WHERE hour = ?"
+    for rows in _read_batches(connection.execute(query, [hour])):
+        rows = [row for row in rows if row[1] in layout_ids]
+        count_records.check_compressed_contents(row[2] for row in rows)
+        yield _build_page("archived_counts", rows)
+    query = "SELECT NULL, hour, edge, run_id, stored_count, 0 FROM coverage WHERE hour = ? AND stored_count > 0"
+    yield _build_page("coverage", connection.execute(query, [hour]))
+
+
+def _generate_recent_counts(cursor: sqlite3.Cursor, layout_ids: set[int]) -> Generator[SnapshotPage]:
+    for rows in _read_batches(cursor):
+        rows = [row for row in rows if row[1] in layout_ids]
+        count_tables.join_intact_rows(row[2:] for row in rows)
+        yield _build_page("recent_counts", rows)
 
 
 def _build_page(table: Table, rows: Iterable[Any]) -> SnapshotPage:
@@ -169,6 +184,8 @@ async def copy_snapshot(
             await _copy_pages(client, thread, peer, partition)
         except DpsplitError as error:
             _logger.info("no snapshot of %s: %s", peer.name, error)
+            thread.state.is_copying_snapshot = False
+            thread.state.failed_snapshot_count += 1
             await _delete_partial_snapshot(thread)
 
 
@@ -192,6 +209,7 @@ async def _copy_pages(client: RpcClient, thread: StateThread, peer: Endpoint, pa
 
     page = await read_page(0)
     _logger.info("copying a snapshot of %s", peer.name)
+    thread.state.is_copying_snapshot = True
     while page.cursor:
         next_page = asyncio.create_task(read_page(page.cursor))
         try:
@@ -200,6 +218,7 @@ async def _copy_pages(client: RpcClient, thread: StateThread, peer: Endpoint, pa
         finally:
             next_page.cancel()
     await thread.run_transaction(functools.partial(store_page, page))
+    thread.state.is_copying_snapshot = False
 
 
 async def _delete_partial_snapshot(thread: StateThread) -> None:
@@ -209,6 +228,8 @@ async def _delete_partial_snapshot(thread: StateThread) -> None:
     def delete_rows(_: float) -> None:
         for table in _CLEARED_TABLES:
             execute(f"DELETE FROM {table}")
+        execute("DELETE FROM coverage WHERE copied_count = 0")
+        execute("UPDATE coverage SET stored_count = 0")
         thread.state.reload_counts()
 
     while await thread.run_function(lambda: execute("SELECT 1 FROM partial_snapshot").fetchone()):

@@ -77,6 +77,8 @@ class FeedState:
         self.get_time_s = get_time_s
         self._next_shard, self._unsummed_s, self._running_s = 0, 0.0, 0.0
         self.incidents = IncidentLog(connection)
+        self.is_copying_snapshot = False
+        self.failed_snapshot_count = 0  # each is counted before its rows are deleted
         self.has_damaged_row = False  # which summing or archiving has found
         self.unpublished_reports = ReportQueue(connection, "unpublished_reports")
         self.relayed_reports, self.has_peers = ReportQueue(connection, "relayed_reports"), False
