@@ -77,7 +77,9 @@ async def test_a_device_opens_no_session_before_its_frames_are_forwarded():
 
     events, link = [], _LinkProcess(None, None, noise_allowance_s=0)
     driver = SimpleNamespace(run=run_driver, wait_until_online=wait_forever)
-    link._runners[0] = SimpleNamespace(driver=driver, wait_until_finished=wait_forever, handle_message=lambda _: None)
+    link._runners[0] = SimpleNamespace(
+        driver=driver, wait_until_finished=wait_forever, handle_message=lambda _: None, is_live_stream=False
+    )
     runtime = SimpleNamespace(client=SimpleNamespace(close=lambda: asyncio.sleep(0)))
     async with run_in_background(link._run_camera(0, runtime, SimpleNamespace(start=start_feed, run=wait_forever))):
         await wait_until(lambda: "offloading" in events)

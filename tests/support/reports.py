@@ -5,7 +5,7 @@ from dpsplit.edge.reporting.exchange import Crossing, Occupancy, StreamSummary
 _STREAM = {
     "device_id": "camera",
     "incarnation": 1,
-    "session_epoch": 0,
+    "session_epoch": 1,
     "stream_id": 1,
     "model_version": 1,
     "layout_id": 1,
