@@ -32,6 +32,8 @@ async def test_commands_set_list_compare_and_remove(room):
         {"device_id": "b", "home_edge": "edge-1", "is_paused": True, "version": None},
     ]
     assert "others: cameras: 2" in await run_groups("compare")
+    status = await room.run_command("status", expected_status=1)  # no edge runs
+    assert "2 paused, 2 with a home edge, 1 with a version" in status
     for arguments, message in (
         (["set", "--pause"], "give --label"),
         (["set", "--label", "depot=north", "--edge", "edge-7"], "the edges are edge-0, edge-1"),

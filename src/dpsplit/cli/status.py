@@ -80,6 +80,11 @@ def _format_status(status: dict[str, Any]) -> Iterator[str]:
         yield f"Budgets are unknown: {status['budgets_error']}"
     if status["is_offloading_stopped"]:
         yield "Offloading is stopped in the whole fleet"
+    if any((counts := status["grouped_device_counts"]).values()):
+        yield (
+            f"Cameras in `dpsplit groups list`: {counts['pause']:,} paused, {counts['edge']:,} with a home edge, "
+            f"{counts['version']:,} with a version"
+        )
     if budgets := status["budgets"]:
         yield f"Devices: {budgets['device_count']:,} enrolled, {budgets['revoked_count']:,} revoked"
         if closed_count := budgets["closed_count"]:

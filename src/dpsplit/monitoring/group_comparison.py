@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from dpsplit.clients.sum_client import fetch_group_sums
 from dpsplit.monitoring.cameras import fetch_cameras
-from dpsplit.protocol.control_room_messages import CamerasRequest
+from dpsplit.protocol.control_room_messages import MAX_PAGE_SIZE, CamerasRequest
 from dpsplit.protocol.count_messages import FLAGS
 from dpsplit.protocol.count_sums import GroupSums
 from dpsplit.protocol.sum_messages import SumsRequest
@@ -68,8 +68,11 @@ async def compare_cohorts(runtime: Runtime, cohorts: Mapping[str, list[str]], se
 
 async def count_loaded_cameras(runtime: Runtime, device_ids: list[str], version: int) -> int:
     """Return how many of `device_ids` last released with `version`, or with a later version of the same weights."""
-    cameras = (await fetch_cameras(runtime, CamerasRequest(device_ids))).cameras
-    return sum((camera.model_version or 0) >= version for camera in cameras)
+    loaded_count = 0
+    for start in range(0, len(device_ids), MAX_PAGE_SIZE):
+        response = await fetch_cameras(runtime, CamerasRequest(device_ids[start : start + MAX_PAGE_SIZE]))
+        loaded_count += sum((camera.model_version or 0) >= version for camera in response.cameras)
+    return loaded_count
 
 
 def _generate_counts(result: GroupSums, cohort_index: int) -> Iterator[CohortCounts]:

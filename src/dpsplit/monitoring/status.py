@@ -117,6 +117,7 @@ class StatusPoller:
             "districts": districts,
             "is_offloading_stopped": statement and statement.is_offloading_stopped,
             "is_training_paused": statement and statement.is_training_paused,
+            "grouped_device_counts": self._runtime.fleet.groups.count_devices(),
             "budgets": msgspec.to_builtins(summary),
             "budgets_error": budgets_error,
             "rounds": msgspec.to_builtins(max(coordinators, key=lambda status: status.is_leader, default=None)),

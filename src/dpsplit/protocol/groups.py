@@ -123,6 +123,10 @@ class GroupTable:
         edges, pauses, versions = self._columns.values()
         return GroupSettings(self._home_edges[edges[index]], pauses[index] > 0, self._versions[versions[index]])
 
+    def count_devices(self) -> dict[str, int]:
+        """Return how many cameras have each kind of setting."""
+        return {kind.value: len(column) - column.count(0) for kind, column in self._columns.items()}
+
     def list_members(self) -> dict[Rule, DeviceKeys]:
         """Return the sorted keys of the cameras to which each rule applies."""
         return {
