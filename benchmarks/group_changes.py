@@ -36,6 +36,7 @@ class Operator:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self.monitor = Runtime(load_configuration(directory), Role.MONITOR, "monitor")
+        self.pinned_version = 0
         self.steps: dict[str, dict[str, float | None]] = {}
 
     async def run_command(self, *arguments: object) -> Any:
@@ -45,7 +46,8 @@ class Operator:
         self, name: str, arguments: list[object], expected_count: int, has_changed: Callable[[CameraStatus], bool]
     ) -> None:
         start_s = time.monotonic()
-        await self.run_command("groups", *arguments)
+        settings = (await self.run_command("groups", *arguments, "--json"))["settings"]
+        self.pinned_version = max(self.pinned_version, *(item["version"] or 0 for item in settings))
         step: dict[str, float | None] = {
             "command_s": round(time.monotonic() - start_s, 1),
             "p95_s": None,
@@ -81,7 +83,7 @@ async def change_groups(directory: Path, device_ids: list[str], moved_ids: set[s
         "version",
         ["set", "--model", "new.safetensors", "--percent", 1],
         math.ceil(len(device_ids) / 100),
-        lambda camera: camera.model_version == 2,
+        lambda camera: camera.model_version == operator.pinned_version,
     )
     await operator.time_step(
         "pause", ["set", *label, "--pause"], len(moved_ids), lambda camera: camera.idle_reason == "offloading_stopped"
@@ -92,12 +94,14 @@ async def change_groups(directory: Path, device_ids: list[str], moved_ids: set[s
         len(moved_ids),
         lambda camera: camera.device_id in moved_ids and camera.state == "offloading",
     )
-    comparison = await operator.run_command("groups", "compare")
     await operator.time_step(
-        "rollback", ["remove", "--version"], len(device_ids), lambda camera: camera.model_version == 3
+        "rollback",
+        ["remove", "--version"],
+        len(device_ids),
+        lambda camera: (camera.model_version or 0) > operator.pinned_version,
     )
     await operator.monitor.client.close()
-    return {"steps": operator.steps, "comparison": comparison.splitlines()}
+    return {"steps": operator.steps}
 
 
 def read_run_time_s(log_path: Path) -> int:
@@ -109,7 +113,10 @@ async def run_benchmark(options: argparse.Namespace) -> dict[str, Any]:
     layout = Layout(options.output_dir / "run")
     fleet = {"device_count": options.cameras, "precomputed_fraction": 1 - 2 / options.cameras, "fps": options.fps}
     table = {"seed": 46, "duration_s": options.duration_s, "fleet": fleet | {"district_skew": 2, "clip_count": 8}}
-    table |= {"cluster": {"edge_count": 2}, "network": {"round_trip_ms": 30, "jitter_ms": 20}}
+    table |= {
+        "cluster": {"edge_count": 2, "round_interval_s": options.round_interval_s},
+        "network": {"round_trip_ms": 30, "jitter_ms": 20},
+    }
     options.output_dir.mkdir(parents=True)
     (scenario_path := options.output_dir / "scenario.toml").write_text(tomli_w.dumps(table))
     devices = [device for process in Fleet(load_scenario(scenario_path)).processes for device in process.devices]
@@ -131,7 +138,7 @@ async def run_benchmark(options: argparse.Namespace) -> dict[str, Any]:
             process.terminate()
             await process.wait()
     report = json.loads((layout.output_directory / "report.json").read_text())
-    return result | {key: report[key] for key in ("violations", "crashes", "frames", "local_reasons")}
+    return result | {key: report[key] for key in ("violations", "crashes", "versions", "frames", "local_reasons")}
 
 
 def main() -> None:
@@ -140,8 +147,9 @@ def main() -> None:
     parser.add_argument("--cameras", type=int, default=1500)
     parser.add_argument("--moved", type=int, default=1000)
     parser.add_argument("--fps", type=float, default=15)
-    parser.add_argument("--start-s", type=float, default=65, help="A full minute before gives `compare` a baseline.")
-    parser.add_argument("--duration-s", type=float, default=420)
+    parser.add_argument("--start-s", type=float, default=25)
+    parser.add_argument("--duration-s", type=float, default=240)
+    parser.add_argument("--round-interval-s", type=float, default=600)
     parser.add_argument("--json", action="store_true")
     options = parser.parse_args()
     print(json.dumps(uvloop.run(run_benchmark(options)), indent=None if options.json else 1))

@@ -11,12 +11,11 @@ import tempfile
 import time
 from pathlib import Path
 
-import numpy as np
-
 from dpsplit.pki.device_table import read_label_table
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.statement_relay import refresh_statement
 
+import numpy as np
 import uvloop
 from benchmarks.count_queries import build_fleet, enroll_fleet, format_labels
 from tests.support.control_room import ControlRoom

@@ -64,6 +64,9 @@ async def test_comparison_sums_each_cohort_since_the_setting(room):
             fetch_crossings, lambda rows: [[item.count for item in items] for items in rows] == [[1], [2]]
         )
     assert all(item.earlier_rate_per_hour is None for items in rows for item in items)
+    (cohort,) = await compare_cohorts(room.monitor, {"version": ["a"]}, time.time() + 120)
+    assert all(item.rate_per_hour is None for item in cohort.counts)
+    assert any(item.earlier_rate_per_hour for item in cohort.counts if item.kind == "line")
 
 
 def test_periods_leave_out_the_minute_of_the_change():

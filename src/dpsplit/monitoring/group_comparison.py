@@ -45,7 +45,7 @@ def build_boundaries(set_at_s: float, now_s: float) -> list[int]:
     set_minute = int(set_at_s // 60)
     end = max(math.ceil(now_s / 60), set_minute + 2)
     start = max(set_minute + 1, end - _MAX_PERIOD_MINUTES)
-    return [set_minute - max(end - start, _MIN_EARLIER_MINUTES), set_minute, start, end]
+    return [max(0, set_minute - max(end - start, _MIN_EARLIER_MINUTES)), set_minute, start, end]
 
 
 async def compare_cohorts(runtime: Runtime, cohorts: Mapping[str, list[str]], set_at_s: float) -> list[Cohort]:
