@@ -232,3 +232,19 @@ def test_device_without_a_standby_looks_for_an_edge_within_half_a_second():
     edges.world.give_input(transitions.SessionClosed(STANDBY))
     edges.run_frames(FPS, lambda *_: math.inf)
     assert edges.search_times_s == [pytest.approx(0.4, abs=0.1)]
+
+
+def test_lost_trial_keeps_no_device_on_an_edge_that_serves_nothing_on_time():
+    """The standby wins four hedges, and then is late for a second."""
+    edges = TwoEdges(0.06)
+    hedge_times_s = []
+
+    def get_delay_s(session_number, time_s):
+        if session_number == STANDBY and edges.request[1].kind == Kind.RELEASE:
+            hedge_times_s.append(time_s)
+        is_standby_late = len(hedge_times_s) > 4 and time_s < hedge_times_s[4] + 1
+        return 0.2 if session_number == PRIMARY or is_standby_late else 0.06
+
+    edges.run_frames(12 * FPS, get_delay_s)
+    assert len(edges.takeover_times_s) == 1 and hedge_times_s[4] + 1 < edges.start_s + edges.takeover_times_s[0]
+    assert edges.takeover_times_s[0] < 10

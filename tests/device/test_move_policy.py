@@ -218,3 +218,54 @@ def test_stopping_edge_loses_no_frame_although_the_standby_stops_too():
         assert fleet.edges[2].camera_count == 22 and fleet.measure_on_time_fraction(start_s) == 1
 
     run_virtual_fleet(run_scenario)
+
+
+def test_edge_in_a_crash_loop_fails_its_cameras_at_most_twice():
+    async def run_scenario(fleet):
+        district, *_ = await fleet.start_districts([6, 2, 2], capacity=20)
+        for _ in range(6):
+            fleet.edges[0].kill()
+            await asyncio.sleep(6)
+            fleet.edges[0].start()
+            await asyncio.sleep(18)
+        assert fleet.departure_counts["it has been silent"] <= 2 * len(district)
+
+    run_virtual_fleet(run_scenario)
+
+
+def test_cameras_find_one_of_160_edges_with_one_handshake_when_three_quarters_die():
+    async def run_scenario(fleet):
+        await fleet.start_districts([1] * 20 + [0] * 140, capacity=20)
+        start_s = fleet.now_s
+        for edge in fleet.edges[:120]:
+            edge.kill()
+        await asyncio.sleep(6)
+        assert fleet.measure_on_time_fraction(start_s + 5) == 1
+        assert fleet.attempt_count <= 2 * len(fleet.cameras) and fleet.list_count == 0
+
+    run_virtual_fleet(run_scenario)
+
+
+def test_saturated_control_processes_get_few_handshakes_per_camera():
+    async def run_scenario(fleet):
+        fleet.add_edges(6, capacity=40)
+        for edge in fleet.edges:
+            edge.handshake_duration_s = 0.5
+            fleet.add_cameras(edge, 10)
+        await asyncio.sleep(25)
+        assert fleet.measure_on_time_fraction(20) == 1 and fleet.attempt_count < 3 * len(fleet.cameras)
+
+    run_virtual_fleet(run_scenario)
+
+
+def test_one_working_edge_of_24_is_found_within_10_s_after_a_long_outage():
+    async def run_scenario(fleet):
+        await fleet.start_districts([1] * 24, capacity=40)
+        for edge in fleet.edges:
+            edge.kill()
+        await asyncio.sleep(30)
+        fleet.edges[5].start()
+        await asyncio.sleep(11)
+        assert fleet.measure_on_time_fraction(fleet.now_s - 1) == 1
+
+    run_virtual_fleet(run_scenario)

@@ -12,10 +12,11 @@ from tests.edge.test_move_planner import build_listing
         ({}, 0, 3, -450),
         ({}, 0, 1.5, math.inf),
         ({}, 40, 30, math.inf),
+        ({}, 33, 30, math.inf),
         ({"excess_frame_rate": 1}, 0, 30, math.inf),
         ({"frame_rate": 1000}, 0, 30, math.inf),
     ],
-    ids=["lag", "stall", "all_edges_late", "worker_overloaded", "median_load"],
+    ids=["lag", "stall", "all_edges_late", "all_edges_late_unequally", "worker_overloaded", "median_load"],
 )
 def test_only_a_lasting_unexplained_lag_of_a_busy_edge_sheds_load(
     own_fields, peer_percent, late_duration_s, expected_spare_rate

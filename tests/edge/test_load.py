@@ -121,3 +121,9 @@ def test_lasting_missed_deadlines_make_a_worker_slow_at_any_cpu_use(estimator):
         estimator.end_rate_window()
         verdicts.append(estimator.compute_spare_frame_rate(200, now_s=1) < 0)
     assert verdicts == [False, False, False, False, True, False]
+
+
+def test_shared_core_does_not_shrink_the_chunks(estimator):
+    for _ in range(2400):
+        record_batch(estimator, 0.1, cpu_time_s=0.024)
+    assert estimator.max_chunk_size == pytest.approx(20, abs=1)

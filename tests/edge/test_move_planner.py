@@ -92,3 +92,28 @@ def test_only_a_lasting_lag_behind_other_edges_limits_the_load(peer_percent, dur
         limit.observe_listings(build_listing("own", late_percent=50), peers, now_s)
     assert (limit.compute_max_spare_rate(1000, 10_000, duration_s + 10) < 100) == is_limited
     assert limit.compute_max_spare_rate(1000, 10_000, 600) == math.inf
+
+
+def test_unstable_edge_is_a_target_only_when_the_stable_ones_are_full():
+    planner = MovePlanner()
+    plan_moves(planner, {}, [build_listing("unstable", excess_frame_rate=1000)], 0)
+    peers = [build_listing("unstable", spare=5000), build_listing("stable", spare=10 * FPS)]
+    placements = build_placements(*["own"] * 100)
+    for now_s in (1, 2):
+        command = plan_moves(planner, placements, peers, now_s, excess=15 * FPS)
+    assert collections.Counter(command.target_keys.values()) == {
+        compute_edge_key("stable"): 10,
+        compute_edge_key("unstable"): 5,
+    }
+    assert set(command.offered_edge_keys) == {compute_edge_key("stable")}
+    assert planner.request_counts["load"] == sum(planner.request_counts.values()) == 15
+
+
+@pytest.mark.parametrize(
+    ("other_guest_count", "late_percent", "expected_count"), [(0, 0, 100), (1000, 0, 10), (0, 50, 0)]
+)
+def test_edge_with_all_guests_takes_all_of_their_homes_spare_capacity(other_guest_count, late_percent, expected_count):
+    peers = [build_listing(f"other-{index}", guest_count=other_guest_count) for index in range(9)]
+    peers.append(build_listing("home", spare=100 * FPS, late_percent=late_percent))
+    command = plan_moves(MovePlanner(), build_placements(*["home"] * 200), peers, RETURN_INTERVAL_S)
+    assert len(command.target_keys) == expected_count

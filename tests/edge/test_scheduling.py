@@ -189,3 +189,32 @@ def test_queued_release_is_not_answered_under_the_next_key_of_its_identifier(edg
     edge.serve_queue()
     assert [(index, header.sequence) for index, header, _ in edge.replies] == [(0, 1), (0, 2), (1, 7)]
     assert edge.replies[-1][2] == compute_expected_replies([7])[0]
+
+
+def test_saturated_worker_refuses_as_overloaded_what_has_expired_in_its_queue(edge):
+    clients = edge.add_clients(8)
+    for client in clients:
+        client.send_release(1, remaining_ms=40 * (client is not clients[-1]))
+    edge.serve_chunk()
+    edge.clock.now_s += 0.05
+    edge.worker.service.load._saturated_until_s = math.inf
+    for _ in range(6):
+        for client in edge.add_clients(2):
+            client.send_release(1, remaining_ms=40)
+        edge.serve_chunk()
+    statuses = [edge.list_headers(index)[0].status for index in range(8)]
+    assert statuses == [Status.OK] * 2 + [Status.OVERLOADED] * 5 + [Status.DEADLINE]
+
+
+def test_saturated_worker_drains_a_long_queue_of_late_releases(edge):
+    timely_clients = edge.add_clients(2)
+    for client in edge.add_clients(4):
+        for sequence in range(1, 81):
+            client.send_release(sequence, remaining_ms=0)
+    edge.worker.service.load._saturated_until_s = math.inf
+    for sequence in range(1, 41):
+        for client in timely_clients:
+            client.send_release(sequence, remaining_ms=80, timestamp_ms=2 * sequence)
+        edge.serve_chunk()
+    assert edge.worker.service.waiting_count < 40
+    assert [header.status for header in edge.list_headers(0)] == [Status.OK] * 40

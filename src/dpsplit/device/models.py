@@ -4,8 +4,10 @@ import asyncio
 import functools
 import hashlib
 import logging
+import math
 import random
 import threading
+import time
 import weakref
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
@@ -23,9 +25,10 @@ from dpsplit.device.events import ModelActivated, ModelFileWritten
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.protocol import messages
 from dpsplit.protocol.codec import decode_message
+from dpsplit.protocol.identity import Role
 from dpsplit.protocol.model_download import ModelDownload
 from dpsplit.protocol.signatures import Signed, verify_statement
-from dpsplit.transport.rpc_client import generate_backoff_delays
+from dpsplit.transport.rpc_client import find_unanswered_role, generate_backoff_delays
 from dpsplit.transport.runtime import Runtime
 
 LoadedT = TypeVar("LoadedT")
@@ -35,6 +38,8 @@ _MIN_PART_TIMEOUT_S, _MAX_PART_TIMEOUT_S = 5, 80
 # A download takes an edge's control process about 2 ms, so a district of 5,000 cameras needs half of its core.
 _MAX_DOWNLOAD_SPREAD_S = 20
 _MAX_DOWNLOAD_FRACTION = 0.2  # of the round interval
+# A busy edge resets connections. When a fleet starts, all do, so a device leaves for that only after this time.
+_MAX_BUSY_EDGE_S = 5
 _MAX_REFUSAL_DELAY_S = 60  # between two downloads of a version that this device refuses
 
 _logger = logging.getLogger(__name__)
@@ -239,8 +244,11 @@ class ModelUpdater:
         """Return None if the held version suffices again, as after a move to an edge that lacks the announced one."""
         delays_s, timeout_s = generate_backoff_delays(first_delay_s=0.05, max_delay_s=2), _MIN_PART_TIMEOUT_S
         download, edge_names = ModelDownload(base.digest, is_parent=is_parent), set()
+        busy_until_s = math.inf
         while is_parent or self._needs_download(get_minimum_version()):
             if edge := self._link.edge:
+                if edge.name not in edge_names:
+                    busy_until_s = time.monotonic() + _MAX_BUSY_EDGE_S
                 edge_names.add(edge.name)
                 try:
                     request = download.build_request(
@@ -252,7 +260,8 @@ class ModelUpdater:
                     continue
                 except DpsplitError as error:
                     timeout_s = min(2 * timeout_s, _MAX_PART_TIMEOUT_S)
-                    self._handle_failure(edge, str(error))
+                    is_busy = isinstance(error, UnavailableError) and find_unanswered_role(error) is Role.EDGE
+                    self._handle_failure(edge, str(error), may_leave=not is_busy or time.monotonic() > busy_until_s)
                 await asyncio.sleep(next(delays_s))
             else:
                 await asyncio.wait([self._edge_change])
@@ -274,9 +283,9 @@ class ModelUpdater:
         finally:
             call.cancel()
 
-    def _handle_failure(self, edge: Endpoint | None, reason: str) -> None:
+    def _handle_failure(self, edge: Endpoint | None, reason: str, *, may_leave: bool = True) -> None:
         self._problems.log_problem(f"no model from {edge.name if edge else 'the edge'}: {reason}")
-        if not self.is_current and edge and self._link.edge is edge:
+        if may_leave and not self.is_current and edge and self._link.edge is edge:
             self._link.leave_edge(f"it does not supply version {self._minimum_version}")
 
     async def _install_model(self, base: Model, response: messages.GetModelResponse) -> None:

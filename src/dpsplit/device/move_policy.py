@@ -33,6 +33,10 @@ _MIN_UNSERVED_WINDOW_COUNT = 2
 # keeps the rest once it is on time again.
 _MIN_LATE_WINDOW_COUNT = 2
 _MAX_LATE_WINDOW_COUNT = 10
+# A window is late if it misses more than this share of its deadlines, so that single lost datagrams start no trial.
+_MAX_MISSED_FRACTION = 0.1
+# This many windows without a timely result end the wait after a lost trial, which could otherwise last a minute.
+_MAX_MISSED_WINDOW_COUNT = 3
 # A device refuses to move to an edge that has failed it, for a time that doubles with each failure.
 _MIN_AVOIDANCE_S = 15.0
 _MAX_AVOIDANCE_S = 600.0
@@ -47,6 +51,7 @@ class MovePolicy(FlatObject):
     _max_late_count: int
     _late_window_count: int
     _unserved_window_count: int
+    _missed_window_count: int  # consecutive ones without a timely result, since the last trial
     _is_edge_overloaded: bool
 
     def __init__(self, actions: list[Action], rank: float) -> None:
@@ -91,6 +96,7 @@ class MovePolicy(FlatObject):
         self._fault_expires_at_s = -math.inf
         self._late_window_count = 0
         self._unserved_window_count = 0
+        self._missed_window_count = 0
         self._target_key = None
         self._end_search()
 
@@ -106,7 +112,8 @@ class MovePolicy(FlatObject):
 
     def observe_window(self, window: Window, *, is_silent: bool) -> None:
         self._is_edge_overloaded = window.shed_count > 0
-        if window.late_count or window.failed_count or window.shed_count:
+        self._missed_window_count = 0 if window.timely_count else self._missed_window_count + 1
+        if window.outcome_count - window.timely_count > _MAX_MISSED_FRACTION * window.outcome_count:
             self._late_window_count = min(self._late_window_count + 1, self._max_late_count)
         elif self._late_window_count:
             self._late_window_count -= 1
@@ -178,6 +185,8 @@ class MovePolicy(FlatObject):
             self._follow_request(primary, standby, now_s)
         if self._target_key is not None:
             return State.ASKED
+        if self._missed_window_count >= _MAX_MISSED_WINDOW_COUNT:
+            self._hold_off_ends_s[State.LATE] = now_s
         if standby and self._late_window_count == self._max_late_count and now_s >= self._hold_off_ends_s[State.LATE]:
             # An overloaded edge chooses which devices leave, unless it knows of no other edge.
             has_no_guide = primary.offered_edge_key == NO_EDGE_KEY and standby.edge_state == EdgeState.OPEN
@@ -208,6 +217,7 @@ class MovePolicy(FlatObject):
         if trial.state is State.ASKED and self._target_key:
             self._avoid_edge(self._target_key, now_s)
         self._target_key = None
+        self._missed_window_count = 0
         self.trial = None
 
     def _delay_next_request(self, now_s: float) -> None:

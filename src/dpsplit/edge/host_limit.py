@@ -14,6 +14,8 @@ from dpsplit.protocol.edge_messages import EdgeListing
 # The lag is the average, with this time constant, of the points by which an edge's mean exceeds the median edge's.
 _TIME_CONSTANT_S = 10.0
 _MAX_LAG_PERCENT = 1.0
+# The median edge's mean counts this many times, since the means of edges that are all late differ by many points.
+_USUAL_LATENESS_FACTOR = 1.5
 # A larger difference counts as this, so that no stall of under 2 s sheds load.
 _MAX_SAMPLE_PERCENT = 5.0
 # Devices state a window of a second, so their lateness outlasts an excess that explains it.
@@ -42,7 +44,8 @@ class HostLimit:
             self._excess_at_s = now_s
         if not peers or now_s < self._excess_at_s + _STATEMENT_DELAY_S:
             return
-        sample = own.mean_late_percent - statistics.median_high(peer.mean_late_percent for peer in peers)
+        usual_percent = statistics.median_high(peer.mean_late_percent for peer in peers)
+        sample = own.mean_late_percent - _USUAL_LATENESS_FACTOR * usual_percent
         self._lag_percent += weight * (max(-_MAX_SAMPLE_PERCENT, min(sample, _MAX_SAMPLE_PERCENT)) - self._lag_percent)
         min_frame_rate = max(1, statistics.median_high(peer.frame_rate for peer in peers))
         if self._lag_percent > _MAX_LAG_PERCENT and own.frame_rate > _EXCESS_FACTOR * min_frame_rate:

@@ -45,6 +45,8 @@ _MIN_INCIDENT_INTERVAL_S = 10.0  # incidents that are closer together count as o
 _MIN_DELAYING_EXCESS_RATE = 1000  # frames/s; a smaller excess is no incident
 # Devices return at this fraction of their home edge's capacity per `_LISTING_DELAY_S`.
 _MAX_RETURN_FRACTION = 0.2
+# No device returns to an edge whose median device misses this share of its deadlines. Most such trials would fail.
+_MAX_RETURN_LATE_PERCENT = 20
 # The length of the table from which a worker's sessions take their offers.
 _OFFER_COUNT = 256
 # A device decodes a reply more quickly if it repeats the last offer.
@@ -176,7 +178,7 @@ class MovePlanner:
         for move in self._recent_moves:
             available_rates[move.target_edge] = available_rates.get(move.target_edge, 0) - move.fps
         for worker in workers:
-            if worker.spare_frame_rate < 0:
+            if worker.spare_frame_rate < 0 < max(available_rates.values()):
                 self._shed_excess(worker, own.name, [peer.name for peer in stable_peers], available_rates, now_s)
         if now_s >= self._returns_planned_at_s + _LISTING_DELAY_S:
             self._returns_planned_at_s = now_s
@@ -264,7 +266,7 @@ class MovePlanner:
 
         It takes more if its guests from that district are a larger share of all edges' guests.
         """
-        homes = {peer.name: peer for peer in stable_peers}
+        homes = {peer.name: peer for peer in stable_peers if peer.late_percent < _MAX_RETURN_LATE_PERCENT}
         guests = [item for worker in workers for item in worker.placements.values() if item.home_edge in homes]
         total_guest_count = max(len(guests), sum(edge.guest_count for edge in edges))
         return_rates = {

@@ -193,7 +193,8 @@ def _refuse_late_releases(arrays: SchedulerArrays, is_refusing: bool, max_late_c
         if is_refused and now_s < entry.deadline_s:
             set_status(entry, Status.OVERLOADED.value)
         elif (is_refused or now_s - entry.arrival_s > FEED_DEADLINE_S) and late_count < max_late_count:
-            set_status(entry, Status.DEADLINE.value)
+            is_delayed_here = is_refused and entry.arrival_s < entry.deadline_s  # so its device must back off
+            set_status(entry, Status.OVERLOADED.value if is_delayed_here else Status.DEADLINE.value)
             late_count += 1
         elif waiting_count == MAX_WAITING_COUNT:
             set_status(entry, Status.OVERLOADED.value)

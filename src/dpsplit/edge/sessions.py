@@ -102,6 +102,11 @@ class SessionTable:
         timeouts_s = np.where(is_standby, _STANDBY_TIMEOUT_S, _SESSION_TIMEOUT_S)
         return session_ids[now_s - records["last_seen_s"][session_ids] > timeouts_s]
 
+    def list_left_ids(self) -> NDArray[np.intp]:
+        """Return the open sessions whose device has sent `Kind.CLOSE`."""
+        session_ids = self.list_session_ids()
+        return session_ids[self.records["last_seen_s"][session_ids] == -np.inf]
+
     def _list_present_ids(self, now_s: float) -> NDArray[np.intp]:
         session_ids, records = self.list_session_ids(), self.records
         is_recent = now_s - records["last_seen_s"][session_ids] < _PRESENCE_TIMEOUT_S

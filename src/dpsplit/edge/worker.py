@@ -162,6 +162,7 @@ class Worker:
 
     def _collect_report(self) -> WorkerReport:
         service, table, now_s = self.service, self._table, time.monotonic()
+        self._close_sessions(table.list_left_ids().tolist())  # or the plan would count their moves twice
         active_ids, idle_reasons = table.split_by_activity(now_s)[0], table.list_idle_reasons(now_s)
         frame_rate = table.compute_reserved_frame_rate(now_s)
         dropped_request_count, dropped_reply_count = self._socket.take_drop_counts()
