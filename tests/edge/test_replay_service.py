@@ -128,6 +128,11 @@ async def test_an_edge_refuses_invalid_segments_and_those_of_a_stopped_or_revoke
         network.is_replay_blocked = True
         await camera.detect_until_offloaded()
         await queue_gap(camera)
+        runtime.fleet.report_approval_serial(1)
+        assert not log.queued_count
+        runtime.fleet.report_approval_serial(0)
+        await camera.detect_until_offloaded()
+        await queue_gap(camera)
         replay_count = len(network.replays)
         await operator.set_offloading_stopped(True)
         await wait_until(lambda: not log.queued_count, TIMEOUT_S)

@@ -79,6 +79,8 @@ class ReplayLink:
         self._segments = self._log.segments  # to which `_accepted` belongs; the log replaces them when it discards
         self._accepted: list[_AcceptedSegment] = []
         self._speed = _MAX_SPEED
+        self._min_approval_serial = runtime.fleet.min_approval_serial
+        runtime.fleet.add_listener(self._follow_statement)
 
     def report_gap(self) -> None:
         self._has_gap.set()
@@ -91,6 +93,13 @@ class ReplayLink:
                 upload_task = task_group.create_task(self._upload_segments())
                 await self._seal_segments()
                 upload_task.cancel()
+
+    def _follow_statement(self) -> None:
+        """A withdrawal of approvals may concern the weights of any queued release."""
+        fleet = self._runtime.fleet
+        if fleet.statement.is_offloading_stopped or fleet.min_approval_serial > self._min_approval_serial:
+            self._log.discard_releases()
+        self._min_approval_serial = fleet.min_approval_serial
 
     async def _seal_segments(self) -> None:
         """The random interval keeps this work away from the slots' times."""
@@ -120,12 +129,15 @@ class ReplayLink:
     def _find_ready_edge(self) -> Endpoint | None:
         """Return the primary session's edge, if that answers and has refused no release for load.
 
-        Without its lease, this run may have been replaced by another board's.
+        Without its lease, this run may have been replaced by another board's. A statement that the device has yet to
+        fetch may end the replay.
         """
         now_s = time.monotonic()
         sessions = self._machine.sessions
         primary = sessions.primary
         if primary is None or primary.edge_state >= EdgeState.SHEDDING or primary.is_overdue(now_s):
+            return None
+        if (self._runtime.fleet.reported_number or 0) > self._runtime.fleet.statement.number:
             return None
         if sessions.backoff and not sessions.backoff.has_recovered(now_s):
             return None
