@@ -157,7 +157,9 @@ class DeviceStateMachine(FlatObject):
 
     def _use_model(self, model: transitions.ModelLoaded) -> None:
         self.model = model
-        self.log.reserve_payloads(model.layout.max_payload_size_bytes)
+        self.log.reserve_payloads(
+            max(model.layout.get_level(cost).payload_size_bytes for cost in self.budget.limits.levels)
+        )
         self._has_version = model.version is not None
         self._digest_prefix = get_digest_prefix(model.digest)
 
