@@ -67,7 +67,7 @@ KIND_MASK, SECONDS_KIND, ZONE_KIND = 3, 0, 3
 TRACK_EVENT, VISIT_EVENT, MOVEMENT_EVENT = range(3)
 
 # The `session_epoch` of a replayed segment's streams, whose range is the segment's counted one. No session has it.
-REPLAY_EPOCH = 0
+REPLAY_EPOCH = -1
 # A stream's crossings derive from its range of sequences.
 STREAM_DTYPE = np.dtype(
     [

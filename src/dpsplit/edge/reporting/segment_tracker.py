@@ -19,6 +19,7 @@ from dpsplit.edge.reporting.exchange import (
     SegmentJob,
     StreamSummary,
 )
+from dpsplit.edge.reporting.stream_totals import SUMMARY_INTERVAL_S
 from dpsplit.edge.reporting.worker_feed import WorkerFeed
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.count_messages import REPLAY_EPOCH
@@ -26,8 +27,6 @@ from dpsplit.tracking.compilation import Array
 
 _SESSION_ID = 0
 _SESSION_IDS = np.array([_SESSION_ID], np.intp)
-# The releases of a chunk share one time. It divides a second, and leaves a crossing's lag within the feed's limit.
-_CHUNK_DURATION_S = 0.25
 _MAX_SILENCE_S = 2.0
 _MAX_PRIOR_COUNT = 4096
 
@@ -81,6 +80,10 @@ class SegmentTracker:
         events = _select_items([item for output in outputs for item in output.events], job)
         for crossing in crossings:
             crossing.first_sequence = max(crossing.first_sequence, segment.first_counted_sequence)
+        dated_items: list[Crossing | ObjectEvent] = [*crossings, *events]
+        for dated_item in dated_items:
+            dated_item.time_s = float(times_s[dated_item.sequence - segment.start_sequence])
+            dated_item.minute = int(dated_item.time_s // 60)
         for item in (*crossings, *events, *summaries):
             item.session_epoch = REPLAY_EPOCH
         return FeedOutput([], outputs[-1].class_names, crossings, summaries, [], [], [], events)
@@ -88,7 +91,7 @@ class SegmentTracker:
     def _run_releases(self, job: SegmentJob, releases: Releases, times_s: NDArray[np.float64]) -> None:
         spec = job.specs[int(releases.versions[0])]
         spec = self._specs.setdefault(spec, spec)  # the feed knows a specification by its identity
-        for start, end in _split_rows(times_s // _CHUNK_DURATION_S):
+        for start, end in _split_rows(times_s // SUMMARY_INTERVAL_S):
             self._time_s = float(times_s[end - 1])
             self._feed.process_releases(_slice_releases(releases, start, end), spec)
 

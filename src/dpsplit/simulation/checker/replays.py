@@ -25,7 +25,7 @@ from dpsplit.simulation.history_frames import Records
 from dpsplit.simulation.recorded_events import SegmentTransmitted
 from dpsplit.simulation.scenario import Action
 
-# A crossing is dated early by the delay of its permit's response, and late by the tracker's steps.
+# A crossing is dated early by the delay of its permit's response, and late if the hosts' times 0 differ.
 _MAX_ADVANCE_S = 3.0
 _MAX_DELAY_S = 1.0
 _TIME_RESOLUTION_S = 0.002
