@@ -147,11 +147,10 @@ class Driver:
             _logger.warning("detection continues without a data directory: %s", error)
         await self._link.check_home_edge()
         self._runtime.emit_event(Ready())
+        self._runtime.fleet.add_listener(self._link.close_revoked_sessions)
         await run_concurrently(
             self._run_incarnations(),
-            follow_statement_on_device(
-                self._runtime, get_edge=lambda: self._link.edge, on_revocation=self._link.close_revoked_sessions
-            ),
+            follow_statement_on_device(self._runtime, get_edge=lambda: self._link.edge),
         )
 
     async def _run_incarnations(self) -> None:

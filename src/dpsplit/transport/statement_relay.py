@@ -255,9 +255,7 @@ async def follow_statement_on_server(runtime: Runtime) -> None:
             task_group.create_task(synchronize_server(runtime, edge_count=_POLLED_EDGE_COUNT if is_current else None))
 
 
-async def follow_statement_on_device(
-    runtime: Runtime, *, get_edge: Callable[[], Endpoint | None], on_revocation: Callable[[], None]
-) -> None:
+async def follow_statement_on_device(runtime: Runtime, *, get_edge: Callable[[], Endpoint | None]) -> None:
     """Fetch the statement when a server reports a higher number, and at long intervals, until cancelled."""
     fleet, delay_s, is_report_due = runtime.fleet, _DEVICE_START_DELAY_S, False
     pauses_s = generate_backoff_delays(first_delay_s=_DEVICE_START_DELAY_S, max_delay_s=_DEVICE_POLL_INTERVAL_S)
@@ -266,12 +264,10 @@ async def follow_statement_on_device(
         # A device that has just received a grant or a session knows the number, and adds no call to a fleet's start.
         if is_outdated or fleet.reported_number is None or delay_s == _DEVICE_POLL_INTERVAL_S:
             await asyncio.sleep(random.uniform(0, _DEVICE_JITTER_S))
-            min_number, revoked_keys = fleet.reported_number or 0, fleet.revoked_credential_keys
+            min_number = fleet.reported_number or 0
             earlier_statement = fleet.statement
             is_periodic = delay_s == _DEVICE_POLL_INTERVAL_S and not is_outdated
             source = await _fetch_from_any_server(runtime, get_edge(), min_number, is_periodic=is_periodic)
-            if fleet.revoked_credential_keys != revoked_keys:
-                on_revocation()
             is_report_due |= fleet.statement.is_stricter(earlier_statement)
             if is_report_due and fleet.signed and (edge := get_edge()):
                 with contextlib.suppress(DpsplitError):
