@@ -207,8 +207,8 @@ class Balancer:
             await asyncio.sleep(_PLAN_DELAY_S)
             workers = self._pool.list_serving_workers()
             loads = [
-                _describe_load(worker, *rate)
-                for worker, rate in zip(workers, self._find_spare_rates(workers), strict=True)
+                WorkerLoad(rate, worker.primary_placements, reason)
+                for worker, (rate, reason) in zip(workers, self._find_spare_rates(workers), strict=True)
             ]
             own = self._build_listing()
             peers = self._list_peers(_MAX_OFFER_AGE_S)
@@ -216,9 +216,3 @@ class Balancer:
             self._host_limit.observe_listings(own, peers, time.monotonic())
             for worker, command in zip(workers, planner.plan_moves(own, peers, loads, time.monotonic()), strict=True):
                 worker.client.send_command(command)
-
-
-def _describe_load(worker: WorkerState, spare_frame_rate: float, excess_reason: MoveReason) -> WorkerLoad:
-    standby_ids = worker.standby_session_ids
-    placements = {session_id: item for session_id, item in worker.placements.items() if session_id not in standby_ids}
-    return WorkerLoad(spare_frame_rate, placements, excess_reason)

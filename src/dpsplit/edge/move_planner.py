@@ -29,6 +29,7 @@ from dpsplit.protocol.edge_messages import EdgeListing
 # A device that has not moved within this time may be unable to, so another one is asked in its place.
 MOVE_TIMEOUT_S = 2.0
 # A move shows in its target's listing after this time. Until then, it counts against that edge's spare capacity.
+# It exceeds `MOVE_TIMEOUT_S`.
 _LISTING_DELAY_S = 2.5
 # A listing shows an edge's load of up to this long before its announcement.
 _MEASUREMENT_DELAY_S = 0.35
@@ -93,7 +94,8 @@ class WorkerLoad(NamedTuple):
 class _Move(NamedTuple):
     asked_at_s: float
     target_edge: str
-    fps: float
+    session_id: int
+    placement: Placement
 
 
 @dataclasses.dataclass(slots=True)
@@ -176,7 +178,7 @@ class MovePlanner:
         while self._recent_moves and now_s >= self._recent_moves[0].asked_at_s + _LISTING_DELAY_S:
             self._recent_moves.popleft()
         for move in self._recent_moves:
-            available_rates[move.target_edge] = available_rates.get(move.target_edge, 0) - move.fps
+            available_rates[move.target_edge] = available_rates.get(move.target_edge, 0) - move.placement.fps
         for worker in workers:
             if worker.spare_frame_rate < 0 < max(available_rates.values()):
                 self._shed_excess(worker, own.name, [peer.name for peer in stable_peers], available_rates, now_s)
@@ -191,13 +193,20 @@ class MovePlanner:
                 offered_edge_keys=self._offered_keys,
                 target_keys={
                     session_id: compute_edge_key(placement.target_edge)
-                    for session_id, placement in worker.placements.items()
-                    if now_s < placement.asked_at_s + MOVE_TIMEOUT_S
+                    for session_id, placement in self._find_moving_placements(worker, now_s).items()
                 },
                 fleet_utilization=utilization,
             )
             for worker in workers
         ]
+
+    def _find_moving_placements(self, worker: WorkerLoad, now_s: float) -> dict[int, Placement]:
+        """Return the worker's sessions that have been asked to move. The cost does not grow with the others."""
+        return {
+            move.session_id: move.placement
+            for move in self._recent_moves
+            if now_s < move.asked_at_s + MOVE_TIMEOUT_S and worker.placements.get(move.session_id) is move.placement
+        }
 
     def _select_stable_peers(self, peers: Sequence[EdgeListing], now_s: float) -> list[EdgeListing]:
         """Without any listing, the outage is the accountants'."""
@@ -233,24 +242,30 @@ class MovePlanner:
         available_rates: dict[str, float],
         now_s: float,
     ) -> None:
-        excess_rate = -worker.spare_frame_rate
-        candidates = []
-        for placement in worker.placements.values():
-            if now_s < placement.asked_at_s + MOVE_TIMEOUT_S:
-                excess_rate -= placement.fps
-            else:
-                candidates.append(placement)
-        random.shuffle(candidates)
-        candidates.sort(key=lambda item: (max(item.asked_at_s, now_s - RETURN_INTERVAL_S), item.home_edge == own_name))
+        def rank_candidate(session_id: int) -> tuple[float, bool, float]:
+            placement = placements[session_id]
+            return (
+                max(placement.asked_at_s, now_s - RETURN_INTERVAL_S),
+                placement.home_edge == own_name,
+                random.random(),
+            )
+
+        placements = worker.placements
+        moving_placements = self._find_moving_placements(worker, now_s)
+        excess_rate = -worker.spare_frame_rate - sum(placement.fps for placement in moving_placements.values())
+        if excess_rate <= 0:
+            return
+        candidate_ids = sorted(placements.keys() - moving_placements.keys(), key=rank_candidate)
         drawn_edges = itertools.chain(
             _draw_edges(available_rates, stable_names), _draw_edges(available_rates, available_rates)
         )
-        for placement in candidates:
+        for session_id in candidate_ids:
+            placement = placements[session_id]
             preferred_edges = (name for name in (placement.home_edge, own_name) if available_rates.get(name, 0) > 0)
             target_edge = next(itertools.chain(preferred_edges, drawn_edges), None)
             if excess_rate <= 0 or target_edge is None:
                 return
-            self._request_move(placement, target_edge, worker.excess_reason, now_s)
+            self._request_move(session_id, placement, target_edge, worker.excess_reason, now_s)
             available_rates[target_edge] -= placement.fps
             excess_rate -= placement.fps
 
@@ -267,25 +282,27 @@ class MovePlanner:
         It takes more if its guests from that district are a larger share of all edges' guests.
         """
         homes = {peer.name: peer for peer in stable_peers if peer.late_percent < _MAX_RETURN_LATE_PERCENT}
-        guests = [item for worker in workers for item in worker.placements.values() if item.home_edge in homes]
+        guests = [item for worker in workers for item in worker.placements.items() if item[1].home_edge in homes]
         total_guest_count = max(len(guests), sum(edge.guest_count for edge in edges))
         return_rates = {
             name: min(available_rates[name], _MAX_RETURN_FRACTION * homes[name].max_frame_rate)
             * max(1 / (len(edges) - 1), guest_count / total_guest_count)
-            for name, guest_count in collections.Counter(item.home_edge for item in guests).items()
+            for name, guest_count in collections.Counter(placement.home_edge for _, placement in guests).items()
         }
-        for placement in sorted(guests, key=lambda item: item.asked_at_s):
+        for session_id, placement in sorted(guests, key=lambda item: item[1].asked_at_s):
             is_due = now_s >= max(placement.arrived_at_s, placement.asked_at_s) + RETURN_INTERVAL_S
             if is_due and return_rates[placement.home_edge] > 0:
                 if return_rates[placement.home_edge] >= random.random() * placement.fps:  # unbiased rounding
-                    self._request_move(placement, placement.home_edge, MoveReason.RETURN, now_s)
+                    self._request_move(session_id, placement, placement.home_edge, MoveReason.RETURN, now_s)
                 return_rates[placement.home_edge] -= placement.fps
 
-    def _request_move(self, placement: Placement, target_edge: str, reason: MoveReason, now_s: float) -> None:
+    def _request_move(
+        self, session_id: int, placement: Placement, target_edge: str, reason: MoveReason, now_s: float
+    ) -> None:
         self.request_counts[reason] += 1
         placement.asked_at_s = now_s
         placement.target_edge = target_edge
-        self._recent_moves.append(_Move(now_s, target_edge, placement.fps))
+        self._recent_moves.append(_Move(now_s, target_edge, session_id, placement))
 
     def _update_offers(self, peers: Sequence[EdgeListing], now_s: float) -> None:
         spare_rates = {peer.name: peer.spare_frame_rate for peer in peers if peer.spare_frame_rate}

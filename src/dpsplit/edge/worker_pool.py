@@ -262,6 +262,7 @@ class WorkerPool:
     def _select_worker(self, request: OpenSessionRequest) -> WorkerState:
         if not (workers := self.list_serving_workers()):
             raise UnavailableError(f"the edge {self._runtime.name} cannot serve: {'; '.join(self.list_problems())}")
+        workers = [worker for worker in workers if not worker.is_full] or workers
         fps = request.camera.fps
         if request.is_standby and not request.is_optional:  # an optional standby is about to take over
             return min(workers, key=lambda item: (item.is_unreachable, item.rank_standby_load(fps)))

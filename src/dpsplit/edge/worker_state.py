@@ -19,6 +19,10 @@ MAX_STALL_S = 1.5
 _PACKED_UTILIZATION = 1 / 3
 # The same for standby sessions, whose heartbeats would wake an idle worker. It is the load if all of them take over.
 _PACKED_TAKEOVER_UTILIZATION = 0.6
+# A worker with more sessions offers no capacity, so that other districts' standbys leave room for its own devices.
+_MAX_OFFERING_SESSION_COUNT = 0.75 * MAX_SESSION_COUNT
+# Nor is a worker filled first beyond this many, since its reports take time for each session.
+_MAX_PACKED_SESSION_COUNT = MAX_SESSION_COUNT // 2
 # The port counts as unreachable after this many recent sessions that ended without a datagram.
 _UNREACHED_SESSION_COUNT, _UNREACHED_WINDOW_S = 2, 30.0
 
@@ -31,6 +35,7 @@ class WorkerState:
         self.device_ids: dict[int, str] = {}  # by session identifier, until the worker reports the session closed
         self.standby_session_ids: set[int] = set()
         self.placements: dict[int, Placement] = {}  # by session identifier, like `device_ids`
+        self.primary_placements: dict[int, Placement] = {}  # the same without the standby sessions
         self._free_session_ids: list[int] = []
         self._unreported_frame_rate = 0.0  # of the sessions that were added after `report`
         self._unreached_times_s: collections.deque[float] = collections.deque(maxlen=_UNREACHED_SESSION_COUNT)
@@ -45,7 +50,13 @@ class WorkerState:
         return len(times_s) == times_s.maxlen and time.monotonic() - times_s[0] < _UNREACHED_WINDOW_S
 
     @property
+    def is_full(self) -> bool:
+        return len(self.device_ids) >= MAX_SESSION_COUNT
+
+    @property
     def spare_frame_rate(self) -> float:
+        if len(self.device_ids) >= _MAX_OFFERING_SESSION_COUNT:
+            return 0.0
         return max(0.0, self.report.spare_frame_rate - self._unreported_frame_rate)
 
     @property
@@ -68,19 +79,19 @@ class WorkerState:
         return self._rank_frame_rate(self.planned_frame_rate + takeover_rate, _PACKED_TAKEOVER_UTILIZATION)
 
     def _rank_frame_rate(self, frame_rate: float, packed_utilization: float) -> float:
-        is_healthy = not self.report.slowness
-        return (
-            -frame_rate if is_healthy and frame_rate <= packed_utilization * self.report.max_frame_rate else frame_rate
-        )
+        can_pack = not self.report.slowness and len(self.device_ids) < _MAX_PACKED_SESSION_COUNT
+        return -frame_rate if can_pack and frame_rate <= packed_utilization * self.report.max_frame_rate else frame_rate
 
     def allocate_session_id(self, device_id: str, request: OpenSessionRequest) -> int:
-        if len(self.device_ids) >= MAX_SESSION_COUNT:
+        if self.is_full:
             raise UnavailableError(f"the worker has reached its limit of {MAX_SESSION_COUNT} sessions")
         session_id = heapq.heappop(self._free_session_ids) if self._free_session_ids else len(self.device_ids)
         self.device_ids[session_id] = device_id
         self.placements[session_id] = Placement(request.camera.fps, request.home_edge, time.monotonic())
         if request.is_standby:
             self.standby_session_ids.add(session_id)
+        else:
+            self.primary_placements[session_id] = self.placements[session_id]
         if request.is_optional or not request.is_standby:
             self._unreported_frame_rate += request.camera.fps
         return session_id
@@ -88,6 +99,7 @@ class WorkerState:
     def release_session_id(self, session_id: int) -> str:
         heapq.heappush(self._free_session_ids, session_id)
         self.standby_session_ids.discard(session_id)
+        self.primary_placements.pop(session_id, None)
         del self.placements[session_id]
         return self.device_ids.pop(session_id)
 
@@ -103,6 +115,7 @@ class WorkerState:
         for session_id in self.standby_session_ids.intersection(report.promoted_session_ids):
             self.standby_session_ids.remove(session_id)
             self.placements[session_id].arrived_at_s = now_s
+            self.primary_placements[session_id] = self.placements[session_id]
         self._unreached_times_s.extend([now_s] * report.unreached_session_count)
         if report.has_reached_session:
             self._unreached_times_s.clear()

@@ -400,7 +400,7 @@ class EdgeFeed:
         The age of this edge's saved copy derives from its wall clock, so a skewed clock keeps that copy.
         """
         read_at_s = self._get_read_time_s(partition)
-        is_age_known = not (self._clock.is_skewed() and self._layouts.layouts)
+        is_age_known = age_s is not None and not (self._layouts.layouts and self._clock.is_skewed())
         if age_s is None:
             self._read_times_s[partition] = sent_at_s
         elif is_age_known and read_at_s is not None and read_at_s <= time.monotonic() - age_s:
