@@ -1,6 +1,7 @@
 import pytest
 
 from dpsplit.edge.move_planner import Placement
+from dpsplit.edge.sessions import MAX_SESSION_COUNT
 from dpsplit.edge.worker_messages import WorkerReport
 from dpsplit.edge.worker_state import WorkerState
 from dpsplit.protocol.messages import OpenSessionRequest
@@ -32,3 +33,22 @@ def test_promotion_of_a_standby_is_its_arrival():
     worker.apply_report(WorkerReport(promoted_session_ids=[1, 2, 7]))
     assert worker.standby_session_ids == {0}
     assert [placement.arrived_at_s > 0 for placement in worker.placements.values()] == [False, True, False]
+
+
+def test_slow_cameras_fill_no_worker_to_its_limit_of_sessions():
+    workers = [WorkerState(None, port) for port in range(2)]
+    for worker in workers:
+        worker.apply_report(WorkerReport(max_frame_rate=1e9, spare_frame_rate=1e8))
+    request = OpenSessionRequest(None, "edge-0", CAMERA, is_standby=True)
+    for index in range(2 * MAX_SESSION_COUNT - 2):
+        min(workers, key=lambda worker: worker.rank_standby_load(1)).allocate_session_id(f"camera-{index}", request)
+    assert not any(worker.is_full or worker.spare_frame_rate for worker in workers)
+
+
+def test_only_primary_sessions_can_be_asked_to_move():
+    worker = WorkerState(None, 0)
+    for is_standby in (False, True, True, False):
+        worker.allocate_session_id("camera", OpenSessionRequest(None, "edge-0", CAMERA, is_standby=is_standby))
+    worker.apply_report(WorkerReport(promoted_session_ids=[2]))
+    worker.release_session_id(3)
+    assert worker.primary_placements.keys() == {0, 2}

@@ -6,6 +6,7 @@ to every service of their partition at once, so no backlog of counts delays them
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import logging
 import time
@@ -253,6 +254,12 @@ class EdgeFeed:
 
     def _mark_move(self, summary: StreamSummary) -> None:
         device_id = summary.device_id
+        if summary.view_state == "moved" or device_id in self._moving_streams:
+            self._follow_move(summary)
+        summary.is_move_pending = device_id in self._moved_ids
+
+    def _follow_move(self, summary: StreamSummary) -> None:
+        device_id = summary.device_id
         stream_id, moved_at_s = self._moving_streams.get(device_id, (None, 0.0))
         was_moving = stream_id == summary.stream_id
         is_same_move = was_moving and abs(summary.time_s - moved_at_s) < _MAX_MOVE_DURATION_S
@@ -261,7 +268,6 @@ class EdgeFeed:
             self._moved_ids.add(device_id)
         elif summary.view_state != "moved" and was_moving:
             del self._moving_streams[device_id]
-        summary.is_move_pending = device_id in self._moved_ids
 
     def _build_command(self, *, needs_snapshot: bool) -> FeedCommand:
         layouts = list(map(self.build_layout_update, self._unsent_layout_ids))
@@ -284,6 +290,7 @@ class EdgeFeed:
     def _add_counts(self, output: FeedOutput) -> None:
         skew_flags = ["clock_skew"] if self._clock.is_skewed() else []
 
+        @functools.cache  # the items of one batch share their time
         def list_clock_flags(time_s: float) -> list[str]:
             return [*skew_flags, "clock_step"] if self._clock.is_repeated(time_s) else skew_flags
 

@@ -29,6 +29,8 @@ class FlagHistory:
         camera.summary_time_s, times_s = summary.time_s, camera.flag_times_s
         if summary.view_state in TEMPORARY_FLAGS:
             times_s[summary.view_state] = summary.time_s
+        if not times_s:
+            return []
         flags = [flag for flag, time_s in times_s.items() if summary.time_s - time_s >= FLAG_HOLD_S]
         for flag in flags:
             del times_s[flag]

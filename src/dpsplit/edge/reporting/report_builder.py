@@ -5,10 +5,12 @@ cameras waits for several reports. These deferred seconds form the tail, which s
 """
 
 import functools
+import itertools
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from dpsplit.edge.reporting.exchange import Crossing, ObjectEvent, StreamItem, StreamSummary
 from dpsplit.protocol import count_messages
@@ -34,7 +36,8 @@ _EMPTY_NAMES = count_messages.get_shape_names(CameraLayout())
 # The device, the layout, the class names, the incarnation, the session's epoch, the stream's identifier and the minute.
 _StreamKey = tuple[str, int, tuple[str, ...], int, int, int, int]
 _Records = dict[int, tuple[int, int]]  # the total and the peak of each series
-_Event = tuple[int, int, int, int, int]  # the fields of CROSSING_DTYPE after the first
+_Event = tuple[int, int, int, int, int]
+_EVENT_FIELD_NAMES = ("series", "first_sequence", "sequence", "time_ms", "track_id")  # in CROSSING_DTYPE
 
 _encode_camera = functools.lru_cache(maxsize=2**15)(count_messages.encode_camera)
 
@@ -125,8 +128,8 @@ class ReportBuilder:
         self._due_keys.clear()
         for key, events in crossings.items():
             items = records.setdefault(key, {})
-            for series, *_ in events:
-                items[series] = items.get(series, (0, 0))[0] + 1, 0
+            for event in events:
+                items[event[0]] = items.get(event[0], (0, 0))[0] + 1, 0
         report = self._build_report(records, crossings)
         self._replay_ranges.clear()
         return report
@@ -153,35 +156,50 @@ class ReportBuilder:
         is_layout_known = item.layout_id in self._shape_names or item.layout_id == _EMPTY_LAYOUT_ID
         if not is_layout_known or names is None:
             return None
-        minute = min(max(item.minute, 0), _MAX_MINUTE)
+        minute = item.minute if 0 <= item.minute <= _MAX_MINUTE else min(max(item.minute, 0), _MAX_MINUTE)
         return item.device_id, item.layout_id, names, item.incarnation, item.session_epoch, item.stream_id, minute
 
     def _build_report(
         self, records: dict[_StreamKey, _Records], crossings: dict[_StreamKey, list[_Event]]
     ) -> CountReport:
-        class_set_indexes: dict[tuple[str, ...], int] = {}
-        cameras, streams = [], []
-        record_rows: list[tuple[int, ...]] = []
-        crossing_rows: list[tuple[int, ...]] = []
-        for index, key in enumerate(sorted(key for key, items in records.items() if items)):
-            device_id, layout_id, class_names, incarnation, epoch, stream_id, minute = key
-            first_sequence = last_sequence = 0
-            if events := crossings.get(key):
-                first_sequence, last_sequence = min(event[1] for event in events), max(event[2] for event in events)
-                crossing_rows += [(index, *event) for event in events]
-            first_sequence, last_sequence = self._replay_ranges.get(stream_id, (first_sequence, last_sequence))
-            class_set_index = class_set_indexes.setdefault(class_names, len(class_set_indexes))
-            cameras.append(_encode_camera(device_id, self._shape_names.get(layout_id, _EMPTY_NAMES)))
-            streams.append((incarnation, epoch, stream_id, class_set_index, minute, first_sequence, last_sequence))
-            for series, (total, peak) in records[key].items():
-                record_rows.append((index, series, total, peak))
-        return CountReport(
-            cameras,
-            list(class_set_indexes),
-            np.array(streams, count_messages.STREAM_DTYPE),
-            np.array(record_rows, count_messages.REPORTED_RECORD_DTYPE),
-            np.array(crossing_rows, count_messages.CROSSING_DTYPE),
+        """Whole columns are converted at once, which is faster than a loop over the rows."""
+        keys = sorted(itertools.compress(records, records.values()))
+        device_ids, layout_ids, class_sets, *columns, minutes = list(zip(*keys, strict=True)) or [()] * 7
+        class_set_indexes = {names: index for index, names in enumerate(dict.fromkeys(class_sets))}
+        streams = np.zeros(len(keys), count_messages.STREAM_DTYPE)
+        for name, column in zip(("incarnation", "session_epoch", "stream_id"), columns, strict=True):
+            streams[name] = column
+        streams["class_set_index"] = list(map(class_set_indexes.__getitem__, class_sets))
+        streams["minute"] = minutes
+        record_groups = list(map(records.__getitem__, keys))
+        record_rows = _build_rows(
+            count_messages.REPORTED_RECORD_DTYPE, list(map(dict.values, record_groups)), ("total", "peak")
         )
+        record_rows["series"] = list(itertools.chain.from_iterable(record_groups))
+        crossing_groups = list(map(crossings.get, keys, itertools.repeat(())))
+        crossing_rows = _build_rows(count_messages.CROSSING_DTYPE, crossing_groups, _EVENT_FIELD_NAMES)
+        indexes, starts = np.unique(crossing_rows["stream_index"], return_index=True)
+        streams["first_sequence"][indexes] = np.minimum.reduceat(crossing_rows["first_sequence"], starts)
+        streams["last_sequence"][indexes] = np.maximum.reduceat(crossing_rows["sequence"], starts)
+        for index in np.flatnonzero(np.isin(streams["stream_id"], list(self._replay_ranges))).tolist():
+            first_sequence, last_sequence = self._replay_ranges[streams["stream_id"][index]]
+            streams["first_sequence"][index] = first_sequence
+            streams["last_sequence"][index] = last_sequence
+        shape_names = map(self._shape_names.get, layout_ids, itertools.repeat(_EMPTY_NAMES))
+        cameras = list(map(_encode_camera, device_ids, shape_names))
+        return CountReport(cameras, list(class_set_indexes), streams, record_rows, crossing_rows)
+
+
+def _build_rows(
+    dtype: np.dtype[np.void], groups: Sequence[Collection[tuple[int, ...]]], names: Sequence[str]
+) -> NDArray[np.void]:
+    """Return a row for each tuple of each stream's group, with its `stream_index` and with the tuple in `names`."""
+    values = np.fromiter(itertools.chain.from_iterable(itertools.chain.from_iterable(groups)), np.int64)
+    rows = np.zeros(len(values) // len(names), dtype)
+    rows["stream_index"] = np.arange(len(groups)).repeat(np.fromiter(map(len, groups), np.intp))
+    for index, name in enumerate(names):
+        rows[name] = values[index :: len(names)]
+    return rows
 
 
 def _add_flag(records: _Records, flag: str, seconds: int) -> None:
