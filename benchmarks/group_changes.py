@@ -7,6 +7,7 @@ import argparse
 import asyncio
 import json
 import math
+import os
 import re
 import sys
 import time
@@ -126,6 +127,7 @@ async def run_benchmark(options: argparse.Namespace) -> dict[str, Any]:
     with log_path.open("w") as log:
         arguments = "simulate", scenario_path, "--output-dir", layout.output_directory
         process = await asyncio.create_subprocess_exec(*COMMAND, *arguments, stdout=log, stderr=log)
+    os.nice(19)  # a real operator's commands take no CPU time from the servers
     try:
         while read_run_time_s(log_path) < options.start_s:
             assert process.returncode is None, f"the simulation has ended; see {log_path}"
@@ -148,7 +150,7 @@ def main() -> None:
     parser.add_argument("--moved", type=int, default=1000)
     parser.add_argument("--fps", type=float, default=15)
     parser.add_argument("--start-s", type=float, default=25)
-    parser.add_argument("--duration-s", type=float, default=240)
+    parser.add_argument("--duration-s", type=float, default=300)
     parser.add_argument("--round-interval-s", type=float, default=600)
     parser.add_argument("--json", action="store_true")
     options = parser.parse_args()
