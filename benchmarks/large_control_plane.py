@@ -211,8 +211,12 @@ def run_steps(directory, options, report):
                 results = [future.result() for future in futures]
                 step["failed_call_count"] = sum(count for _, count in results)
             step["calls_per_s"] = round(options.device_count / step["wall_s"])
+        with measure_step(report, "first_status", servers) as step:
+            step["has_budgets"] = bool(run_command(directory, "status")["budgets"])
+        while not run_command(directory, "status")["budgets"]:
+            pass
         with measure_step(report, "status", servers) as step:
-            step["summary_age_s"] = round(run_command(directory, "status")["budgets"]["age_s"])
+            step["device_count"] = (run_command(directory, "status")["budgets"] or {}).get("device_count")
         with measure_step(report, "enroll_1000", servers):
             enroll_devices(range(options.device_count, options.device_count + 1000))
         with measure_step(report, "scan", servers):

@@ -1,3 +1,4 @@
+import asyncio
 import time
 
 import pytest
@@ -11,7 +12,10 @@ from dpsplit.protocol.account_messages import CameraSettings, DevicePage, ListDe
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.partitions import Partition
+from dpsplit.store.client import StoreClient
 from tests.support.accountant import SMALL_PLAN, DeviceRun
+from tests.support.control_room import poll_until
+from tests.support.store import open_store
 
 BALANCED = CameraSettings("balanced", 10, 1500, 15, "0.2.0")
 
@@ -76,3 +80,19 @@ async def test_budget_sample_grows_until_enough_devices_can_pay(deployment, devi
     assert 3 <= sum(map(bool, budgets.values())) <= 6
     budgets = await records.sample_training_budgets(operator.store, [*names, "ferry"], min_budget=1, payer_count=11)
     assert list(budgets.values()) == [SMALL_PLAN.training_budget] * 10 + [0] * 31
+
+
+async def test_summary_does_not_wait_for_the_first_scan_of_a_large_fleet(deployment, device_run, monkeypatch):
+    async def read_first_page_only(store, prefix, after_key):
+        if after_key:
+            await asyncio.Event().wait()
+        return (await read_page(store, prefix, after_key))[0], False
+
+    read_page = StoreClient.read_page
+    monkeypatch.setattr(StoreClient, "read_page", read_first_page_only)
+    monkeypatch.setattr(fleet_reader, "_LARGE_FLEET_ACCOUNT_COUNT", 2)
+    async with open_store(deployment) as store:
+        reader = fleet_reader.FleetReader(deployment.build_runtime(Role.ACCOUNTANT), store)
+        response = await poll_until(lambda: reader.get_fleet_summary(None, None), lambda item: item.is_scan_long)
+        reader._task.cancel()
+    assert response.summary is None

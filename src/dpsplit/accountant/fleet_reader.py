@@ -30,7 +30,7 @@ from dpsplit.store.interface import Store
 from dpsplit.transport.rpc_client import retry_unavailable
 from dpsplit.transport.runtime import Runtime
 
-_MAX_SCAN_WAIT_S = 2.0
+_MAX_SCAN_WAIT_S = 1.0
 # A scan is reused for 15 s with 40,000 accounts, so that scans take a bounded share of the accountant's time.
 _SCAN_LIFETIME_S_PER_ACCOUNT = 15 / 40_000
 _LARGE_FLEET_ACCOUNT_COUNT = 20_000
@@ -52,6 +52,7 @@ class FleetReader:
         self._runtime = runtime
         self._store = store
         self._scan: _Scan | None = None
+        self._read_count = 0  # of the accounts that the running or the latest scan has read
         self._task: asyncio.Task[DpsplitError | None] | None = None
 
     async def list_devices(self, caller: Identity, request: ListDevicesRequest) -> DevicePage:
@@ -72,7 +73,9 @@ class FleetReader:
 
     async def get_fleet_summary(self, caller: Identity, request: Empty) -> SummaryResponse:
         scan = await self._get_scan()
-        return SummaryResponse(replace(scan.summary, age_s=time.monotonic() - scan.started_at_s) if scan else None)
+        if scan is None:
+            return SummaryResponse(None, is_scan_long=self._read_count >= _LARGE_FLEET_ACCOUNT_COUNT)
+        return SummaryResponse(replace(scan.summary, age_s=time.monotonic() - scan.started_at_s))
 
     async def refresh_scans(self) -> None:
         """On a primary accountant, keep the scan of a large fleet recent, until cancelled."""
@@ -111,6 +114,7 @@ class FleetReader:
         configuration = self._runtime.configuration
         device_ids: list[str] = []
         encoded_records: list[bytes] = []
+        self._read_count = 0
         is_last = False
         try:
             while not is_last:
@@ -119,6 +123,7 @@ class FleetReader:
                 # A failover of the store must not discard the seconds of work that a large fleet has taken.
                 entries, is_last = await (retry_unavailable(read_page) if device_ids else read_page())
                 accounts = records.decode_entries(entries)
+                self._read_count += len(accounts)
                 builder.add_accounts(accounts)
                 device_ids += (account.device_id for account in accounts)
                 encoded_records += (encode_message(build_device_record(item, configuration)) for item in accounts)

@@ -42,14 +42,14 @@ async def fetch_device_records(
     return records
 
 
-async def fetch_fleet_summary(runtime: Runtime) -> FleetSummary:
-    """Return the summary, after waiting for an accountant's scan of all accounts if it has no recent one."""
+async def fetch_fleet_summary(runtime: Runtime) -> FleetSummary | None:
+    """Return the summary, after waiting for the scan of a small fleet. Return None during a large one's first scan."""
     accountants = ReplicaClient(runtime.client, runtime.fleet.primary_accountants)
     deadline_s = time.monotonic() + _SUMMARY_TIMEOUT_S
     while time.monotonic() < deadline_s:
         response = await accountants.call_method(
             account_messages.GET_FLEET_SUMMARY, Empty(), timeout_s=_REQUEST_TIMEOUT_S
         )
-        if response.summary:
+        if response.summary or response.is_scan_long:
             return response.summary
     raise UnavailableError(f"no accountant finished its scan of the accounts within {_SUMMARY_TIMEOUT_S} s")

@@ -75,7 +75,7 @@ class StatusPoller:
         self._previous_statuses = dict(zip(self._edges, statuses, strict=True))
 
     async def poll_servers(self, *, summary_timeout_s: float | None = 1.0) -> dict[str, Any]:
-        """Return the status. With a `summary_timeout_s` of None, wait until an accountant has read all accounts."""
+        """Return the status. With a `summary_timeout_s` of None, wait for the scan of a small fleet's accounts."""
         fleet = self._runtime.fleet
         endpoints = [endpoint for role in _ROLES for endpoint in fleet.get_endpoints(role)]
         edges = self._edges
@@ -103,9 +103,11 @@ class StatusPoller:
             async with asyncio.timeout(summary_timeout_s):
                 summary = await self._fetch_summary() if has_accountant else None
         except TimeoutError:
-            summary, budgets_error = self._summary, None if self._summary else "an accountant is reading the accounts"
+            summary = self._summary
         except DpsplitError as error:
             is_healthy, budgets_error = False, str(error)
+        if not (summary or budgets_error):
+            budgets_error = "an accountant is reading the accounts"
         time_s = self._runtime.get_wall_time_s()
         return {
             "time_s": time_s,

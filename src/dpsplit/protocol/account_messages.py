@@ -136,6 +136,7 @@ class FleetSummary(Struct, frozen=True):
 
 class SummaryResponse(Struct, frozen=True):
     summary: FleetSummary | None  # None while the accountant is still scanning the accounts
+    is_scan_long: bool = False  # the fleet is large, so the rest of that scan takes seconds
 
 
 # Served by the accountants, because a monitor has no access to the store.

@@ -29,6 +29,7 @@ EPOCH_HISTORY_KEY = PROBE_KEY + b"history"
 _PROMOTION_KEY = PROBE_KEY + b"promotion"
 # etcd limits a range by key count only, so a page starts with few keys and continues while their values are small.
 _RANGE_KEY_COUNTS = (8, 64, 512, 2048, 2048)
+_FULL_PAGE_BYTES = TARGET_BATCH_BYTES * 3 // 4
 # etcd visits every key of a range, whatever its limit. A scan therefore ends each range at a known key.
 _BOUNDARY_INTERVAL = 2048
 _BOUNDARY_COUNT = 16
@@ -71,14 +72,17 @@ class EtcdBackend:
     async def scan_page(self, prefix: str, after_key: str, snapshot_id: int) -> Page:
         """A snapshot is an etcd revision, so any member can continue the scan."""
         process = self._get_process()
-        if snapshot_id in (NEW_SNAPSHOT, NO_SNAPSHOT):
+        has_applied_snapshot = snapshot_id in (NEW_SNAPSHOT, NO_SNAPSHOT)
+        if has_applied_snapshot:
             process, snapshot_id = await self._snapshot_batcher.submit_item(None)
         entries: dict[str, Entry] = {}
         start_key, end_key = max(prefix, after_key + "\0").encode(), (prefix + PREFIX_END).encode()
         size_bytes = range_index = 0
         was_range_empty = False  # a restore skips any number of versions
-        # Stop if the next range, which is up to eight times as long, is likely to overflow the page.
-        while start_key < end_key and range_index < len(_RANGE_KEY_COUNTS) and size_bytes < TARGET_BATCH_BYTES / 4:
+        while start_key < end_key and range_index < len(_RANGE_KEY_COUNTS) and size_bytes < _FULL_PAGE_BYTES:
+            key_count = _RANGE_KEY_COUNTS[range_index]
+            if entries:  # as many as are likely to fill the page
+                key_count = min(key_count, 1 + len(entries) * (TARGET_BATCH_BYTES - size_bytes) // size_bytes)
             boundary_index = bisect.bisect(self._boundary_keys, start_key) + 1
             blob_boundaries = [key for key in _BLOB_RANGE if key > start_key]
             match = BLOB_KEY_PATTERN.match(start_key.decode())
@@ -86,10 +90,10 @@ class EtcdBackend:
                 version_key = build_key(match[1], int(match[2]) + _BLOB_BOUNDARY_VERSION_COUNT).encode()
                 blob_boundaries += [version_key] if version_key > start_key else []  # unless it has more digits
             range_end = min([end_key, *blob_boundaries, *self._boundary_keys[boundary_index : boundary_index + 1]])
-            request = rpc.RangeRequest(
-                key=start_key, range_end=range_end, limit=_RANGE_KEY_COUNTS[range_index], revision=snapshot_id
-            )
+            request = rpc.RangeRequest(key=start_key, range_end=range_end, limit=key_count, revision=snapshot_id)
+            request.serializable = has_applied_snapshot  # otherwise etcd first waits until it has caught up
             response = await process.send_request(request)
+            has_applied_snapshot = True
             if response.count > 4 * _BOUNDARY_INTERVAL and not _BLOB_RANGE[0] <= start_key < _BLOB_RANGE[1]:
                 await self._read_boundaries(process, request, response.count)
             for item in response.kvs:
