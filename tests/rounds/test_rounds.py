@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from dpsplit.common.errors import InvalidInputError, UnavailableError
-from dpsplit.coordinator import leader, model_builder, round_backoff
+from dpsplit.coordinator import districts, leader, model_builder, round_backoff
 from dpsplit.coordinator.replacement_log import ReplacementLog
 from dpsplit.coordinator.round_log import RoundLog
 from dpsplit.detector.model import parse_model
@@ -361,3 +361,19 @@ async def test_round_without_any_gradient_commits_no_version(cluster):
     outcome = await cluster.close_round(1)
     with expect_open_bug():
         assert outcome.state == "aborted"
+
+
+async def test_round_commits_while_large_districts_omit_their_devices(cluster, monkeypatch):
+    omitted_names, is_recent = set(), districts.Districts._is_device_list_recent
+
+    def record_omission(self, edge_name):
+        if result := is_recent(self, edge_name):
+            omitted_names.add(edge_name)
+        return result
+
+    monkeypatch.setattr(districts, "_LARGE_DISTRICT_DEVICE_COUNT", 100)
+    monkeypatch.setattr(districts.Districts, "_is_device_list_recent", record_omission)
+    await cluster.fill_round(1, await cluster.connect_devices(200))
+    await wait_until(lambda: len(omitted_names) == 2)
+    assert (await cluster.close_round(1)).contributor_count == 200
+    assert (await cluster.wait_for_event("round_opened", 2))["invited_count"] == 200

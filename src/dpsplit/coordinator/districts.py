@@ -29,6 +29,9 @@ from dpsplit.transport.rpc_client import ReplicaClient
 from dpsplit.transport.runtime import Runtime
 
 _EDGE_LIST_INTERVAL_S = 3
+# A large district lists its devices only this often, and at least ten times per round interval.
+_DEVICE_LIST_INTERVAL_S = 10
+_LARGE_DISTRICT_DEVICE_COUNT = 1000
 
 _logger = logging.getLogger(__name__)
 
@@ -74,6 +77,7 @@ class Districts:
         self._change_events: dict[str, asyncio.Event] = collections.defaultdict(asyncio.Event)
         self._online_ids: dict[str, list[str]] = {}  # has the edges that answered their last call
         self._update_limits: dict[str, dict[str, int]] = {}
+        self._listed_at_s: dict[str, float] = {}  # when each edge last listed its devices
         self.max_update_cost = runtime.configuration.privacy.build_profile().max_update_cost
         self._latest_version = 0
         self._round_number = 0
@@ -84,6 +88,10 @@ class Districts:
 
     def has_called_every_edge(self) -> bool:
         return self._expected_names <= self._online_ids.keys() | self._failed_names
+
+    def has_large_district(self, payer_count: int) -> bool:
+        """Return whether one edge alone has `payer_count` devices without a limit. This visits no device."""
+        return any(len(ids) - len(self._update_limits[name]) >= payer_count for name, ids in self._online_ids.items())
 
     def get_update_limits(self, selected_ids: set[str] | None = None) -> dict[str, int]:
         """Return the most that each online device, or each of `selected_ids`, would pay for an upload."""
@@ -147,6 +155,12 @@ class Districts:
             if await self._fetch_uploads(edge) < MAX_VERIFIER_SHARE_COUNT:
                 return
 
+    def _is_device_list_recent(self, edge_name: str) -> bool:
+        if len(self._online_ids.get(edge_name, ())) < _LARGE_DISTRICT_DEVICE_COUNT:
+            return False
+        interval_s = min(_DEVICE_LIST_INTERVAL_S, self._runtime.configuration.rounds.interval_s / 10)
+        return time.monotonic() < self._listed_at_s[edge_name] + interval_s
+
     async def _fetch_uploads(self, edge: Endpoint) -> int:
         """Exchange state with `edge` once, and return the number of uploads that it listed."""
         open_round = self._open_round
@@ -159,6 +173,7 @@ class Districts:
             open_round.invited_ids[cursor.invited_count :] if open_round else [],
             cursor.header_count,
             self.max_update_cost,
+            self._is_device_list_recent(edge.name),
         )
         try:
             response = await self._runtime.client.call_method(edge, SYNC_EDGE, request)
@@ -170,7 +185,9 @@ class Districts:
                 open_round.remove_edge(edge.name)
             return 0
         self._failed_names.discard(edge.name)
-        self._online_ids[edge.name], self._update_limits[edge.name] = response.online_ids, response.update_limits
+        if not request.omits_devices:
+            self._online_ids[edge.name], self._update_limits[edge.name] = response.online_ids, response.update_limits
+            self._listed_at_s[edge.name] = time.monotonic()
         if open_round is None or open_round.cursors.get(edge.name) is not cursor:
             return 0
         if cursor.epoch and cursor.epoch != response.edge_epoch:

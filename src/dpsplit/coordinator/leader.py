@@ -179,20 +179,14 @@ class Leader:
     async def _open_round(self, previous: StoredRound | None, latest_version: int, min_round_number: int) -> str:
         """Open a round and return "", or return the reason why it could not commit or must not run."""
         interval_s = self._settings.interval_s
-        update_limits = self._districts.get_update_limits()
         if previous and previous.record.round_number != self._cleaned_round:
             await self._log.delete_blobs(previous.record)
             await self._replacements.delete_rounds(previous.record.round_number)
             self._cleaned_round = previous.record.round_number
         if self._space.problem:
             return self._space.problem
-        if len(update_limits) < MIN_CONTRIBUTOR_COUNT:
-            return f"{len(update_limits)} devices are online, and a round needs {MIN_CONTRIBUTOR_COUNT}"
-        if (capable_count := sum(map(bool, update_limits.values()))) < MIN_CONTRIBUTOR_COUNT:
-            return (
-                f"{capable_count} of {len(update_limits)} online devices have video and a configuration that allows "
-                f"rounds, and a round needs {MIN_CONTRIBUTOR_COUNT}"
-            )
+        if shortage := self._describe_device_shortage():
+            return shortage
         parent = await self._prepare_model(latest_version)
         if error_text := self._runtime.fleet.source_error:  # without an accountant, no device could be charged
             raise UnavailableError(error_text)
@@ -264,6 +258,19 @@ class Leader:
         self._runtime.emit_event(
             events.RoundOpened(parameters.round_number, parameters=parameters, invited_count=record.invited_count)
         )
+        return ""
+
+    def _describe_device_shortage(self) -> str:
+        if self._districts.has_large_district(MIN_CONTRIBUTOR_COUNT):
+            return ""
+        update_limits = self._districts.get_update_limits()
+        if len(update_limits) < MIN_CONTRIBUTOR_COUNT:
+            return f"{len(update_limits)} devices are online, and a round needs {MIN_CONTRIBUTOR_COUNT}"
+        if (capable_count := sum(map(bool, update_limits.values()))) < MIN_CONTRIBUTOR_COUNT:
+            return (
+                f"{capable_count} of {len(update_limits)} online devices have video and a configuration that allows "
+                f"rounds, and a round needs {MIN_CONTRIBUTOR_COUNT}"
+            )
         return ""
 
     async def _advance_open_round(self, current: StoredRound) -> None:

@@ -73,8 +73,11 @@ class EdgeFederation:
             self._district_sum = None
         self._round_number = max(self._round_number, request.round_number)
         district_sum = self._district_sum if request.round_number == self._round_number else None
-        limits = {name: limit for name, limit in self._get_update_limits().items() if limit < request.max_update_cost}
-        response = SyncEdgeResponse(b"", list(self._get_online_devices()), [], [], limits)
+        all_limits = {} if request.omits_devices else self._get_update_limits()
+        limits = {name: limit for name, limit in all_limits.items() if limit < request.max_update_cost}
+        response = SyncEdgeResponse(
+            b"", [] if request.omits_devices else list(self._get_online_devices()), [], [], limits
+        )
         if district_sum and announcement:
             self._synced_at_s = time.monotonic()
             district_sum.apply_announcement(announcement, request.invited_ids)

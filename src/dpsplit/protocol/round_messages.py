@@ -102,6 +102,7 @@ class SyncEdgeRequest(Struct, frozen=True):
     invited_ids: list[str]
     header_count: Count
     max_update_cost: Count = 0  # the most that the coordinator would charge
+    omits_devices: bool = False  # the response's `online_ids` and `update_limits` stay empty
 
 
 class SyncEdgeResponse(Struct, frozen=True):

@@ -129,6 +129,8 @@ class DatagramClient:
                 server.key_created_at_s = key_created_at_s
             if not reply.is_expired:
                 return cast(Identity, identity), reply
+            if time.monotonic() > deadline_s:  # a process that lags sees the reply before its timeout
+                raise TimeoutError
         raise ConnectionAbortedError(f"the server accepted none of {_MAX_EXCHANGE_COUNT} datagrams")
 
     def _find_refusal(self, server: Identity, method: Method[Any, Any]) -> str | None:

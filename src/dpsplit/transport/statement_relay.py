@@ -263,6 +263,8 @@ async def follow_statement_on_device(runtime: Runtime, *, get_edge: Callable[[],
         is_outdated = await wait_with_timeout(fleet.outdated.wait(), delay_s * random.uniform(0.5, 1.5))
         # A device that has just received a grant or a session knows the number, and adds no call to a fleet's start.
         if is_outdated or fleet.reported_number is None or delay_s == _DEVICE_POLL_INTERVAL_S:
+            if fleet.signed is None:
+                await _wait_for_own_edge(runtime, get_edge)
             await asyncio.sleep(random.uniform(0, _DEVICE_JITTER_S))
             min_number = fleet.reported_number or 0
             earlier_statement = fleet.statement
@@ -281,6 +283,13 @@ async def follow_statement_on_device(runtime: Runtime, *, get_edge: Callable[[],
                 fleet.outdated.clear()
         is_connected = fleet.reported_number is not None
         delay_s = _DEVICE_POLL_INTERVAL_S if is_connected else min(2 * delay_s, _DEVICE_POLL_INTERVAL_S)
+
+
+async def _wait_for_own_edge(runtime: Runtime, get_edge: Callable[[], Endpoint | None]) -> None:
+    """In a large fleet's first boot, the statement and the model then share one TLS connection."""
+    for _ in range(int(_DEVICE_PAUSE_S_PER_EDGE * len(runtime.fleet.get_endpoints(Role.EDGE)))):
+        if get_edge() is None:
+            await asyncio.sleep(1)
 
 
 async def _fetch_from_any_server(
