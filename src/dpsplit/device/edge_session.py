@@ -98,6 +98,7 @@ class EdgeSession(FlatObject):
     # As the edge's latest reply stated them.
     edge_state: int
     offered_edge_key: int
+    replay_invitation: int
     address_token: int
     covered_total: Annotated[int, ctypes.c_uint64]
     statement_number: Annotated[int, ctypes.c_uint64]
@@ -220,6 +221,7 @@ class EdgeSession(FlatObject):
         self.address_token = header.address_token
         self.statement_number = header.statement_number
         self.offered_edge_key = header.offered_edge_key
+        self.replay_invitation = header.replay_invitation
         if self.unanswered_heartbeat_count:
             self._settle_heartbeats(header, now_s)
 

@@ -117,8 +117,8 @@ class ReleaseLog(FlatObject):
         self._has_alerted = True
 
     def end_alert(self) -> bool:
-        """Return whether every gap has been sealed and confirmed."""
-        self._has_alerted = bool(self.is_unanswered or self._last_gap_sequence or self.queued_count)
+        """Return whether every gap has ended and is sealed."""
+        self._has_alerted = self.is_unanswered or self._last_gap_sequence > 0
         return not self._has_alerted
 
     def seal_segments(self, *, is_idle: bool) -> None:

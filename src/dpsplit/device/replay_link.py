@@ -1,7 +1,8 @@
 """Uploads the segments of a `ReleaseLog` to the edge of the primary session, one at a time and below live traffic.
 
-An edge's permit admits an upload, and gives the time from which its releases are dated. A segment stays on the device
-until a feed service has stored the report with its counts. If another edge or run answers before, it is sent again.
+A device calls only an edge whose replies invite it. The edge's permit admits an upload, and gives the time from which
+its releases are dated. A segment stays on the device until a feed service has stored the report with its counts. If
+another edge or run answers before, it is sent again.
 """
 
 import asyncio
@@ -15,11 +16,12 @@ from typing import NamedTuple, NoReturn
 from msgspec import structs
 
 from dpsplit.common.errors import DpsplitError, InvalidInputError
+from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.device.release_log import SEAL_INTERVAL_S
 from dpsplit.device.state_machine import DeviceStateMachine
-from dpsplit.protocol.datagrams import EdgeState
+from dpsplit.protocol.datagrams import MAX_REPLAY_INVITATION, EdgeState
 from dpsplit.protocol.messages import CameraDescription
 from dpsplit.protocol.replay_messages import (
     MAX_REPLAY_AGE_S,
@@ -44,8 +46,9 @@ _ROUND_TRIP_POLL_INTERVAL_S = 0.25
 # A permit that took longer would misdate the releases by up to that time.
 _MAX_PERMIT_DURATION_S = 3.0
 _PROCESSING_TIMEOUT_S = 20.0
-_FIRST_RETRY_DELAY_S = 1.0
-_MAX_RETRY_DELAY_S = 10.0
+_FIRST_RETRY_DELAY_S = 4.0  # by which a feed service has usually stored a segment
+_MAX_RETRY_DELAY_S = 30.0
+_EDGE_POLL_INTERVAL_S = 4.0
 _MIN_IDLE_DURATION_S = 2.0  # and at least three frames
 
 _logger = logging.getLogger(__name__)
@@ -76,6 +79,7 @@ class ReplayLink:
         self._get_camera = get_camera
         self._problems = ProblemLog(_logger)
         self._has_gap = asyncio.Event()
+        self._has_segments = asyncio.Event()
         self._segments = self._log.segments  # to which `_accepted` belongs; the log replaces them when it discards
         self._accepted: list[_AcceptedSegment] = []
         self._speed = _MAX_SPEED
@@ -87,12 +91,7 @@ class ReplayLink:
 
     async def replay_gaps(self) -> None:
         """Run until cancelled. Without a gap, it sets no timer and makes no call."""
-        while True:
-            await self._has_gap.wait()
-            async with asyncio.TaskGroup() as task_group:
-                upload_task = task_group.create_task(self._upload_segments())
-                await self._seal_segments()
-                upload_task.cancel()
+        await run_concurrently(self._seal_gaps(), self._upload_gaps())
 
     def _follow_statement(self) -> None:
         """A withdrawal of approvals may concern the weights of any queued release."""
@@ -101,33 +100,50 @@ class ReplayLink:
             self._log.discard_releases()
         self._min_approval_serial = fleet.min_approval_serial
 
-    async def _seal_segments(self) -> None:
+    async def _seal_gaps(self) -> NoReturn:
         """The random interval keeps this work away from the slots' times."""
         log = self._log
-        idle_duration_s = max(_MIN_IDLE_DURATION_S, 3 / self._machine.budget.limits.fps)
-        newest_sequence = log.newest_sequence
-        released_at_s = time.monotonic()
-        while not log.end_alert():
-            await asyncio.sleep(SEAL_INTERVAL_S * random.uniform(0.5, 1))
-            if log.newest_sequence != newest_sequence:
-                newest_sequence = log.newest_sequence
-                released_at_s = time.monotonic()
-            log.seal_segments(is_idle=time.monotonic() > released_at_s + idle_duration_s)
-        self._has_gap.clear()
-
-    async def _upload_segments(self) -> NoReturn:
-        delays_s = generate_backoff_delays(first_delay_s=_FIRST_RETRY_DELAY_S, max_delay_s=_MAX_RETRY_DELAY_S)
         while True:
+            await self._has_gap.wait()
+            idle_duration_s = max(_MIN_IDLE_DURATION_S, 3 / self._machine.budget.limits.fps)
+            newest_sequence = log.newest_sequence
+            released_at_s = time.monotonic()
+            while not log.end_alert():
+                await asyncio.sleep(SEAL_INTERVAL_S * random.uniform(0.5, 1))
+                if log.newest_sequence != newest_sequence:
+                    newest_sequence = log.newest_sequence
+                    released_at_s = time.monotonic()
+                log.seal_segments(is_idle=time.monotonic() > released_at_s + idle_duration_s)
+                if log.queued_count:
+                    self._has_segments.set()
+            self._has_gap.clear()
+
+    async def _upload_gaps(self) -> NoReturn:
+        while True:
+            await self._has_segments.wait()
+            delays_s = generate_backoff_delays(first_delay_s=_FIRST_RETRY_DELAY_S, max_delay_s=_MAX_RETRY_DELAY_S)
+            while self._log.queued_count:
+                edge = await self._wait_for_invitation()
+                while edge and await self._try_edge(edge):
+                    delays_s = generate_backoff_delays(
+                        first_delay_s=_FIRST_RETRY_DELAY_S, max_delay_s=_MAX_RETRY_DELAY_S
+                    )
+                    edge = self._find_ready_edge() if self._segments else None
+                await asyncio.sleep(next(delays_s) if self._log.queued_count else 0)
+            self._has_segments.clear()
+
+    async def _wait_for_invitation(self) -> Endpoint | None:
+        """Return the edge to ask, or None if the queue has been discarded."""
+        while self._log.queued_count:
             edge = self._find_ready_edge()
-            if edge is None or not self._log.queued_count:
-                await asyncio.sleep(SEAL_INTERVAL_S)
-            elif await self._try_edge(edge):
-                delays_s = generate_backoff_delays(first_delay_s=_FIRST_RETRY_DELAY_S, max_delay_s=_MAX_RETRY_DELAY_S)
-            else:
-                await asyncio.sleep(next(delays_s))
+            primary = self._machine.sessions.primary
+            if edge and primary and random.random() * MAX_REPLAY_INVITATION < primary.replay_invitation:
+                return edge
+            await asyncio.sleep(1 if edge else _EDGE_POLL_INTERVAL_S * random.uniform(0.5, 1))
+        return None
 
     def _find_ready_edge(self) -> Endpoint | None:
-        """Return the primary session's edge, if that answers and has refused no release for load.
+        """Return the primary session's edge, if that invites replays, answers, and has refused no release for load.
 
         Without its lease, this run may have been replaced by another board's. A statement that the device has yet to
         fetch may end the replay.
@@ -135,7 +151,9 @@ class ReplayLink:
         now_s = time.monotonic()
         sessions = self._machine.sessions
         primary = sessions.primary
-        if primary is None or primary.edge_state >= EdgeState.SHEDDING or primary.is_overdue(now_s):
+        if primary is None or not primary.replay_invitation:
+            return None
+        if primary.edge_state >= EdgeState.SHEDDING or primary.is_overdue(now_s):
             return None
         if (self._runtime.fleet.reported_number or 0) > self._runtime.fleet.statement.number:
             return None

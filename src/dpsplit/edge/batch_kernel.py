@@ -21,7 +21,11 @@ _MIN_LATE_LATENCY_S = 0.05
 
 # The fields of worker_messages.SetAnnouncement.
 ANNOUNCEMENT_DTYPE = build_dtype(
-    latest_version=np.int64, is_offloading_stopped=np.bool_, statement_number=np.int64, is_edge_stopping=np.bool_
+    latest_version=np.int64,
+    is_offloading_stopped=np.bool_,
+    statement_number=np.int64,
+    is_edge_stopping=np.bool_,
+    replay_invitation=np.int64,
 )
 
 
@@ -165,6 +169,7 @@ def _add_reply(arrays: BatchArrays, entry: Record, header: Record, latency_ms: i
     reply.invited_round = session.invited_round
     reply.edge_state = EdgeState.STOPPING.value if announcement.is_edge_stopping else session.edge_state
     reply.statement_number = announcement.statement_number
+    reply.replay_invitation = announcement.replay_invitation
     reply.offered_edge_key = session.offered_edge_key
     secure_socket.seal_reply(arrays.secure, index)
 

@@ -1,12 +1,13 @@
 """An edge's side of the replay: it admits uploads, checks them, and passes them to a child process.
 
-No worker sees a segment. The child runs only on an idle core, and a permit ends when its segment has been tracked. So
-a busy edge admits few uploads, and their devices wait.
+No worker sees a segment. The child runs only on an idle core, and a permit ends when its segment has been tracked.
+Devices ask for permits at the rate that the edge's replies invite, so a busy edge gets no call at all.
 """
 
 import asyncio
 import collections
 import logging
+import math
 import pkgutil
 import time
 from collections.abc import Callable
@@ -17,11 +18,14 @@ from numpy.typing import NDArray
 
 from dpsplit.common.child_process import ChildProcess, ParentConnection, start_child
 from dpsplit.common.errors import DpsplitError, InvalidInputError, UnavailableError
+from dpsplit.common.tasks import run_concurrently, sleep_until_tick
 from dpsplit.edge.reporting.edge_feed import EdgeFeed
 from dpsplit.edge.reporting.exchange import FeedOutput, SegmentJob
 from dpsplit.edge.worker_messages import LoadModel
+from dpsplit.edge.worker_pool import WorkerPool
 from dpsplit.protocol.budget_messages import Grant
 from dpsplit.protocol.codec import decode_message
+from dpsplit.protocol.datagrams import MAX_REPLAY_INVITATION
 from dpsplit.protocol.identity import Identity
 from dpsplit.protocol.replay_messages import (
     MAX_REPLAY_AGE_S,
@@ -39,25 +43,38 @@ _MAX_PERMIT_COUNT = 96
 _PERMIT_LIFETIME_S = 5.0  # after which it no longer counts against that limit, unless its segment has arrived
 _MAX_UPLOAD_DURATION_S = 600.0
 _MAX_TRACKER_DELAY_S = 1.0  # beyond which no permit is issued
+_INVITATION_INTERVAL_S = 0.5
+_MAX_REQUEST_RATE = 500  # per second
+# The control process is busy beyond this share of a core, or if it wakes this late.
+_MAX_UTILIZATION = 0.6
+_MAX_TIMER_DELAY_S = 0.1
 _RESTART_DELAY_S = 1.0
 _START_NICENESS = 10
 
 _logger = logging.getLogger(__name__)
 
 
+def choose_invitation(previous: int, session_count: int, *, is_busy: bool) -> int:
+    """Return the next `replay_invitation`. If every session has a gap, they ask at most at `_MAX_REQUEST_RATE`."""
+    if is_busy:
+        return previous // 4
+    max_invitation = math.ceil(MAX_REPLAY_INVITATION * _MAX_REQUEST_RATE / max(session_count, _MAX_REQUEST_RATE))
+    return min(2 * previous + 1, max_invitation)
+
+
 class ReplayService:
     def __init__(
         self,
         feed: EdgeFeed,
+        pool: WorkerPool,
         *,
         verify_grant: Callable[[Identity, Signed], Grant],
-        find_model: Callable[[int], LoadModel | None],
         is_stopped: Callable[[str], bool],
     ) -> None:
-        """`find_model` takes a digest prefix, and `is_stopped` a device's name."""
+        """`is_stopped` takes a device's name."""
         self._feed = feed
         self._verify_grant = verify_grant
-        self._find_model = find_model
+        self._pool = pool
         self._is_stopped = is_stopped
         self.handlers: Handlers = {REQUEST_REPLAY_PERMIT: self._issue_permit, REPLAY_SEGMENT: self._replay_segment}
         self._permit_times_s: dict[str, float] = {}  # by device, in ascending order
@@ -65,7 +82,28 @@ class ReplayService:
         self._child: ChildProcess | None = None
         self._answers = collections.deque[tuple[float, asyncio.Future[bytes | None]]]()  # each after its job's time
 
-    async def run_forever(self) -> NoReturn:
+    async def run_forever(self) -> None:
+        await run_concurrently(self._invite_replays(), self._supervise_tracker())
+
+    async def _invite_replays(self) -> NoReturn:
+        invitation = 0
+        while True:
+            start_s = time.monotonic()
+            start_cpu_time_s = time.thread_time()
+            await sleep_until_tick(_INVITATION_INTERVAL_S)
+            duration_s = time.monotonic() - start_s
+            reports = [worker.report for worker in self._pool.list_serving_workers()]
+            is_busy = (
+                time.thread_time() - start_cpu_time_s > _MAX_UTILIZATION * duration_s
+                or duration_s > _INVITATION_INTERVAL_S + _MAX_TIMER_DELAY_S
+                or any(report.slowness for report in reports)
+                or not self._has_capacity(time.monotonic())
+            )
+            session_count = sum(report.active_session_count for report in reports)
+            invitation = choose_invitation(invitation, session_count, is_busy=is_busy)
+            self._pool.announce_replay_invitation(invitation)
+
+    async def _supervise_tracker(self) -> NoReturn:
         """The child starts with the first permit, so an edge without replays has none."""
         while True:
             await self._is_needed.wait()
@@ -144,7 +182,7 @@ class ReplayService:
 
     def _get_model(self, digest_prefix: int, releases: NDArray[np.void]) -> LoadModel:
         """Raise InvalidInputError unless each of the model's releases has the size of its level."""
-        model = self._find_model(digest_prefix)
+        model = self._pool.find_model(digest_prefix)
         if model is None:
             raise UnavailableError(f"this edge lacks the model with the digest prefix {digest_prefix:016x}")
         levels = model.spec.layout.levels

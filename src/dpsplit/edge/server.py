@@ -63,8 +63,8 @@ class _Edge:
         self._feed = EdgeFeed(runtime)
         self._replay = ReplayService(
             self._feed,
+            pool,
             verify_grant=self._verify_grant,
-            find_model=pool.find_model,
             is_stopped=self._is_stopped,
         )
         self._models: ModelCache = self._federation.models

@@ -70,6 +70,7 @@ class SetAnnouncement(Struct):
     is_offloading_stopped: bool
     statement_number: int = 0
     is_edge_stopping: bool = False
+    replay_invitation: int = 0
 
 
 class SetAdvertisement(Struct):

@@ -204,6 +204,10 @@ class WorkerPool:
                 raise UnavailableError(f"no worker has loaded version {version} yet")
             self._models.add_model(command)
 
+    def announce_replay_invitation(self, invitation: int) -> None:
+        if invitation != self._announcement.replay_invitation:
+            self._update_announcement(replay_invitation=invitation)
+
     def find_model(self, digest_prefix: int) -> LoadModel | None:
         """Return a served model, or request it."""
         model = self._models.commands.get(digest_prefix)

@@ -29,6 +29,7 @@ DIGEST_PREFIX_BYTES = 8
 HEARTBEAT_INTERVAL_S = 0.5
 STANDBY_HEARTBEAT_INTERVAL_S = 5.0
 MAX_ROUND_TRIP_MS = 2**16 - 1
+MAX_REPLAY_INVITATION = 255
 NO_EDGE_KEY = 0  # the `offered_edge_key` of an edge that knows of no spare capacity
 IDLE_REASON_PATTERN = rb"[a-z_]{1,32}"
 NO_VIDEO_REASON = "no_video"
@@ -88,7 +89,7 @@ class RequestHeader(NamedTuple):
     kind: UInt8
     sequence: UInt64
     digest_prefix: UInt64 = 0
-    cost: UInt32 = 0
+    cost: UInt16 = 0
     cumulative_spend: UInt64 = 0
     timestamp_ms: UInt32 = 0  # on the source's own time axis, modulo TIMESTAMP_MODULUS
     session_epoch: UInt32 = 0
@@ -113,6 +114,8 @@ class ReplyHeader(NamedTuple):
     address_token: UInt16 = 0  # changes with the address to which the edge replies
     statement_number: UInt64 = 0  # the `device_number` of the edge's fleet statement
     offered_edge_key: UInt32 = NO_EDGE_KEY  # of an edge that was drawn in proportion to its spare capacity
+    # A device may ask for a replay's permit with this probability per second, in units of 1 / MAX_REPLAY_INVITATION.
+    replay_invitation: UInt8 = 0
 
 
 def _build_layout(header_type: type) -> tuple[struct.Struct, np.dtype[np.void]]:
