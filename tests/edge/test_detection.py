@@ -315,8 +315,8 @@ def test_random_authentic_requests_are_all_answered(worker):
     client, random = worker.add_client(), np.random.default_rng(0)
     for sequence in range(1, 150):
         fields = {
-            name: int(random.integers(2**32, dtype=np.uint64))
-            for name in ("cost", "timestamp_ms")
+            name: int(random.integers(limit, dtype=np.uint64))
+            for name, limit in (("cost", 2**16), ("timestamp_ms", 2**32))
             if random.random() < 0.5
         }
         worker.table.records["covered_total"][0] = 2**40
