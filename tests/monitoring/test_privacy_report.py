@@ -94,7 +94,7 @@ async def test_the_report_leads_with_the_worst_camera_and_keeps_the_kinds_of_cla
         await expect(page.locator("#spend")).to_contain_text("777")
         await expect(page.locator(".audit").first).to_contain_text("Not measured")
         await expect(page.locator(".audit").nth(2)).to_contain_text("10.2%")
-        await expect(page.locator("#masks")).to_contain_text("1 cameras had masks")
+        await expect(page.locator("#masks")).to_contain_text("1 with masks, 0 without, 1 unknown")
         await expect(page.locator("div.cameras", has_text="bus-1:").first).to_contain_text("2 masks, earlier 0")
         await expect(page.locator("#frozen")).to_contain_text("rho 1,234")
         await expect(page.locator(".log strong")).to_have_text(

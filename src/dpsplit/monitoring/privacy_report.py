@@ -174,8 +174,8 @@ def describe_camera_counts(counts: dict[str, int]) -> str:
 
 def describe_mask_counts(counts: dict[str, int]) -> str:
     return (
-        f"In their latest run, {counts['masked']:,} cameras had masks, which hide a part of the picture from the "
-        f"detector, {counts['unmasked']:,} had none, and {counts['unknown']:,} did not report that."
+        "A mask hides a part of the picture from the detector. Cameras by their latest run: "
+        f"{counts['masked']:,} with masks, {counts['unmasked']:,} without, {counts['unknown']:,} unknown."
     )
 
 
