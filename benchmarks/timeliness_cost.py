@@ -57,13 +57,18 @@ def measure_liveness(camera_count, *fields):
         StreamLiveness(f"camera-{index:06}", 2**62, 1e9, 1e9, 15.0, 1, "clear", "", False, 1.5, 15.0, *fields)
         for index in range(camera_count)
     ]
-    table = CameraTable({}, 1e9)
+    table = CameraTable({}, 1e9 - 60)
+    times_s = itertools.count(1e9)
+    for time_s in range(-60, 0):  # a service visits every camera in each pass while it starts
+        table.update_alerts(1e9 + time_s)
 
     def update_table():
+        pass_times_s = list(itertools.islice(times_s, LIVENESS_INTERVAL_S))
         for stream in streams:
-            table.add_stream("edge-0", stream, 1e9)
-        for _ in range(LIVENESS_INTERVAL_S):
-            table.update_alerts(1e9)
+            stream.time_s = stream.last_release_time_s = pass_times_s[0]
+            table.add_stream("edge-0", stream, stream.time_s)
+        for time_s in pass_times_s:
+            table.update_alerts(time_s)
 
     return {
         "hop_us": measure_time_us(lambda: decode_message(encode_message(streams), list[StreamLiveness]), camera_count),

@@ -117,6 +117,24 @@ def test_alert_outlasts_a_restart_and_ends_after_its_cause():
     assert not report_camera(table, 1005 + FLAG_HOLD_S, None).alerts
 
 
+def test_large_table_is_swept_within_four_seconds_and_moves_at_once():
+    names = [f"camera-{index}" for index in range(10_001)]
+    table = CameraTable({}, 1000)
+    for now_s in range(1000, 1030):
+        table.update_alerts(now_s)
+    timeliness = Timeliness(0, 300, 0, 0, 140, "link")
+    for name in names:
+        stream = StreamLiveness(name, 1, 1029, 1029, 15, 1, "clear", "", False, 1.5, 15, timeliness)
+        table.add_stream("edge-0", stream, 1029)
+    table.record_move(names[-1], 1029, 1029)
+    table.update_alerts(1030)
+    assert table.list_moved_devices() == {"edge-0": names[-1:]}
+    assert table.count_cameras()[1]["slow_link"] < len(names) / 3
+    for now_s in range(1031, 1034):
+        table.update_alerts(now_s)
+    assert table.count_cameras()[1]["slow_link"] == len(names)
+
+
 def test_manual_has_an_action_for_every_alert_and_rule():
     names = [rule["alert"] for group in yaml.safe_load(RULES_PATH.read_text())["groups"] for rule in group["rules"]]
     text = (ROOT / "docs" / "on-call.md").read_text()

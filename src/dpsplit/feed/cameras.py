@@ -3,6 +3,7 @@
 import bisect
 import collections
 import copy
+import itertools
 import math
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
@@ -30,6 +31,9 @@ from dpsplit.transport.credentials import EXPIRY_WARNING_DAYS
 SILENCE_TIMEOUT_S = 4 * LIVENESS_INTERVAL_S
 _SAVE_INTERVAL_S = 60
 _SAVE_STEP_CAMERA_COUNT = 2000  # per call of `update_alerts`
+# A large table is swept in parts. Two services then date one alert within LIVENESS_INTERVAL_S of each other.
+_SWEEP_DURATION_S = LIVENESS_INTERVAL_S - 1
+_MIN_SWEEP_CAMERA_COUNT = 2000  # per call of `update_alerts`
 _REPORT_WAIT_S = LIVENESS_INTERVAL_S + 2  # within which the edges report every camera
 _DAY_S = 86400
 _STATE_PREFIX = "state:"  # of a search word that selects exactly one state
@@ -117,6 +121,7 @@ class CameraTable:
         self._unsaved_ids: set[str] = set()
         self._due_ids: list[str] = []
         self._saved_at_s = now_s
+        self._sweep_index = 0
         self._sorted_ids: list[str] = []
         self._profile_words: set[str] = set()  # the profiles and software versions that accounts have had
         self._edge_names = {record.edge for record in records.values() if record.edge}  # likewise
@@ -276,12 +281,13 @@ class CameraTable:
         """After a start, a pause or a step of the clock, the edges get time to report before a camera is silent."""
         if abs(now_s - self._updated_at_s) > 2 * LIVENESS_INTERVAL_S:
             self.resumed_at_s = now_s
+        elapsed_s = now_s - self._updated_at_s
         self._updated_at_s = now_s
         is_resuming, max_expiry_s = self.is_resuming(now_s), now_s + EXPIRY_WARNING_DAYS * _DAY_S
         self._save_due_records(now_s)
         min_release_s = now_s - SILENCE_TIMEOUT_S
         max_summary_s = now_s + LIVENESS_INTERVAL_S
-        for device_id, camera in self.cameras.items():
+        for device_id, camera in self.cameras.items() if is_resuming else self._take_due_cameras(elapsed_s):
             record, account = camera.record, camera.account
             if camera.state == "offloading":
                 is_unchanged = min_release_s < record.last_release_time_s and record.summary_time_s <= max_summary_s
@@ -387,6 +393,19 @@ class CameraTable:
         else:
             start_s = min(time_s for time_s in (start_s, other_move_s, moved_at_s) if time_s > acknowledged_at_s)
             self.move_intervals[device_id] = start_s, math.inf
+
+    def _take_due_cameras(self, elapsed_s: float) -> Iterable[tuple[str, Camera]]:
+        """Return the sweep's next part, and every moved camera: an edge takes a missing alert as an acknowledgement."""
+        cameras = self.cameras
+        count = max(_MIN_SWEEP_CAMERA_COUNT, math.ceil(len(cameras) * elapsed_s / _SWEEP_DURATION_S))
+        if count >= len(cameras):
+            return cameras.items()
+        start_index = self._sweep_index
+        self._sweep_index = (start_index + count) % len(cameras)
+        return itertools.chain(
+            itertools.islice(itertools.chain(cameras.items(), cameras.items()), start_index, start_index + count),
+            ((device_id, cameras[device_id]) for device_id in list(self.move_intervals)),
+        )
 
     def _save_due_records(self, now_s: float) -> None:
         if not self._due_ids and abs(now_s - self._saved_at_s) > _SAVE_INTERVAL_S:
