@@ -128,7 +128,7 @@ async def run_stages(arguments, url, servers):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--video", type=Path, required=True)
-    parser.add_argument("--stages", nargs="+", default=["link=40", "link=140", "edge=0.1", "board=0.12"])
+    parser.add_argument("--stages", nargs="+", default=["link=40", "link=140", "edge=0.1", "board=0.1"])
     parser.add_argument("--round-trip-ms", type=float, default=40, help="outside the stages of the link")
     parser.add_argument("--duration-s", type=float, default=60)
     parser.add_argument("--quota-period-ms", type=float, default=10)
