@@ -52,7 +52,7 @@ No stage raised another cause's alert. At 6% the board could not decode the stre
 
 ## A fleet
 
-300 simulated cameras on two edges raised none of the three alerts in 100 s, which included the kill and the return of an edge. With 3% of a core for each worker, both districts were late within about 15 s, and all cameras had `slow_edge` within about 25 s. The edges counted 141,385 local frames from the devices, all but 12 for the edge, where the history has 142,993. The rest had not been stated when a session ended.
+300 simulated cameras on two edges raised none of the three alerts in 100 s, which included the kill and the return of an edge. With 3% of a core for each worker, both districts were late within about 15 s, and all cameras had `slow_edge` within about 25 s. The edges counted 141,385 local frames from the devices, all but 12 for the edge, where the history has 142,993. The rest had probably not been stated when their session ended.
 
 ## Cost
 
