@@ -269,3 +269,15 @@ def test_one_working_edge_of_24_is_found_within_10_s_after_a_long_outage():
         assert fleet.measure_on_time_fraction(fleet.now_s - 1) == 1
 
     run_virtual_fleet(run_scenario)
+
+
+def test_all_cameras_leave_a_slow_network_within_9_s_and_open_two_sessions_at_most():
+    async def run_scenario(fleet):
+        district, *_ = await fleet.start_districts([24, 2, 2], capacity=40)
+        start_s = fleet.now_s
+        for camera in fleet.cameras:
+            camera.network.get_delay_s = lambda edge, time_s: 0.1 * (edge is fleet.edges[0])
+        await asyncio.sleep(60)
+        assert fleet.measure_on_time_fraction(start_s + 9) == 1 and fleet.opened_count <= 2 * len(district)
+
+    run_virtual_fleet(run_scenario)

@@ -29,10 +29,10 @@ _MAX_MOVE_INTERVAL_S = 120.0
 # A device that has found no other edge in this time stays, until the fault is reported again.
 _FAULT_LIFETIME_S = 10.0
 _MIN_UNSERVED_WINDOW_COUNT = 2
-# Devices start a trial after different numbers of late windows, so an edge loses about a tenth of them a second, and
-# keeps the rest once it is on time again.
+# Devices start a trial after different numbers of late windows, so an edge loses about a sixth of them a second, and
+# keeps the rest once it is on time again. The last one leaves within 10 s.
 _MIN_LATE_WINDOW_COUNT = 2
-_MAX_LATE_WINDOW_COUNT = 10
+_MAX_LATE_WINDOW_COUNT = 7
 # A window is late if it misses more than this share of its deadlines, so that single lost datagrams start no trial.
 _MAX_MISSED_FRACTION = 0.1
 # This many windows without a timely result end the wait after a lost trial, which could otherwise last a minute.
