@@ -45,5 +45,18 @@ case $1 in
     run_latency 16-23 --stalled-fraction 0.3 --camera-count 3200
     run_latency 24-31 --stalled-fraction 0.3 --camera-count 2400
     ;;
+9)
+    run_case 0-7 hot_district fleet.device_count=1400 duration_s=22 --skipped-s 14
+    run_case 8-13 overload fleet.device_count=1000 cluster.edge_count=2 duration_s=41 --skipped-s 14
+    run_case 14-19 late_replies fleet.device_count=1000 "${few_edges[@]}" duration_s=41 --skipped-s 14
+    run_case 20-31 half_edges_lost fleet.device_count=1500 duration_s=20 --skipped-s 22
+    ;;
+10)
+    core=0
+    for rate in 5000 7000 9000 12000 15000 24000; do
+        taskset -c $core-$((core + 4)) python benchmarks/edge_overload.py $rate --duration-s 12 &
+        core=$((core + 5))
+    done
+    ;;
 esac
 wait

@@ -6,6 +6,7 @@ import math
 import pytest
 
 from dpsplit.device.edge_trial import Request, State, Trial
+from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.virtual_fleet import Link, run_virtual_fleet
 
 
@@ -258,15 +259,25 @@ def test_saturated_control_processes_get_few_handshakes_per_camera():
     run_virtual_fleet(run_scenario)
 
 
-def test_one_working_edge_of_24_is_found_within_10_s_after_a_long_outage():
+@pytest.mark.parametrize(
+    "edge_count",
+    [
+        24,
+        pytest.param(
+            96, marks=pytest.mark.xfail(reason="bug 1210: a search takes 0.25 s per edge", raises=OpenBugError)
+        ),
+    ],
+)
+def test_one_working_edge_is_found_within_10_s_after_a_long_outage(edge_count):
     async def run_scenario(fleet):
-        await fleet.start_districts([1] * 24, capacity=40)
+        await fleet.start_districts([1] * 24 + [0] * (edge_count - 24), capacity=40)
         for edge in fleet.edges:
             edge.kill()
         await asyncio.sleep(30)
         fleet.edges[5].start()
         await asyncio.sleep(11)
-        assert fleet.measure_on_time_fraction(fleet.now_s - 1) == 1
+        with expect_open_bug():
+            assert fleet.measure_on_time_fraction(fleet.now_s - 1) == 1
 
     run_virtual_fleet(run_scenario)
 

@@ -31,7 +31,7 @@ from dpsplit.edge.worker_state import WorkerState
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.protocol.budget_messages import ReserveBudgetResponse
-from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, EdgeState, Kind, RequestHeader, Status
+from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, EdgeState, Kind, ReplyHeader, RequestHeader, Status
 from dpsplit.protocol.edge_messages import ANNOUNCE_EDGE
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import GET_CALL_KEY
@@ -171,7 +171,7 @@ class Edge:
         state = EdgeState.SHEDDING if session.id in advertisement.target_keys else state
         state = EdgeState.STOPPING if self.is_stopping else state
         fields = header.kind, header.sequence, status, int(latency_s * 1000), _GRANTED_TOTAL, 1, 0, state, 0, 0
-        return host_delay_s + latency_s, REPLY_STRUCT.pack(*fields, offered_key)
+        return host_delay_s + latency_s, REPLY_STRUCT.pack(*ReplyHeader(*fields, offered_key))
 
     def _set_advertisement(self, command):
         self._advertisement = command

@@ -122,6 +122,19 @@ def _draw_edges(available_rates: Mapping[str, float], names: Collection[str]) ->
                 yield name
 
 
+def _generate_candidates(
+    placements: Mapping[int, Placement], own_name: str, now_s: float
+) -> Iterator[tuple[int, Placement]]:
+    """Yield the guests, the edge's own devices, and then those that were asked recently and have stayed."""
+    recent_s = now_s - RETURN_INTERVAL_S
+    for is_own in (False, True):
+        for session_id, placement in placements.items():
+            if (placement.home_edge == own_name) == is_own and placement.asked_at_s <= recent_s:
+                yield session_id, placement
+    stayed = [item for item in placements.items() if recent_s < item[1].asked_at_s <= now_s - MOVE_TIMEOUT_S]
+    yield from sorted(stayed, key=lambda item: item[1].asked_at_s)
+
+
 class LoadLimit:
     """The load at which an edge's devices were last late, for a cause that its workers cannot see.
 
@@ -242,25 +255,14 @@ class MovePlanner:
         available_rates: dict[str, float],
         now_s: float,
     ) -> None:
-        def rank_candidate(session_id: int) -> tuple[float, bool, float]:
-            placement = placements[session_id]
-            return (
-                max(placement.asked_at_s, now_s - RETURN_INTERVAL_S),
-                placement.home_edge == own_name,
-                random.random(),
-            )
-
-        placements = worker.placements
         moving_placements = self._find_moving_placements(worker, now_s)
         excess_rate = -worker.spare_frame_rate - sum(placement.fps for placement in moving_placements.values())
         if excess_rate <= 0:
             return
-        candidate_ids = sorted(placements.keys() - moving_placements.keys(), key=rank_candidate)
         drawn_edges = itertools.chain(
             _draw_edges(available_rates, stable_names), _draw_edges(available_rates, available_rates)
         )
-        for session_id in candidate_ids:
-            placement = placements[session_id]
+        for session_id, placement in _generate_candidates(worker.placements, own_name, now_s):
             preferred_edges = (name for name in (placement.home_edge, own_name) if available_rates.get(name, 0) > 0)
             target_edge = next(itertools.chain(preferred_edges, drawn_edges), None)
             if excess_rate <= 0 or target_edge is None:
