@@ -77,6 +77,16 @@ def test_no_guest_returns_soon_after_an_excess_of_its_home():
     assert len(plan_moves(planner, placements, peers, RETURN_DELAY_S).target_keys) == 10
 
 
+def test_reassigned_device_needs_spare_capacity_at_its_home_but_no_stability():
+    planner = MovePlanner()
+    placements = build_placements("home", "home")
+    placements[1].is_reassigned = True
+    peers = [build_listing("home", excess_frame_rate=1000)]
+    assert not plan_moves(planner, placements, peers, RETURN_INTERVAL_S).target_keys
+    peers = [build_listing("home", spare=100)]
+    assert list(plan_moves(planner, placements, peers, 2 * RETURN_INTERVAL_S).target_keys) == [1]
+
+
 def test_offers_follow_the_spare_capacity():
     peers = [build_listing("full"), build_listing("small", spare=100), build_listing("large", spare=900)]
     counts = collections.Counter(plan_moves(MovePlanner(), {}, peers, 0).offered_edge_keys)

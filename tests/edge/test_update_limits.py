@@ -6,6 +6,7 @@ from dpsplit.protocol.identity import Role
 from dpsplit.protocol.round_messages import SYNC_EDGE, SyncEdgeRequest
 from tests.support.camera_description import CAMERA
 from tests.support.edge_cluster import EdgeCluster, poll_until
+from tests.support.groups import change_labels, set_rule
 
 
 async def test_edge_reports_each_profiles_limit_and_0_without_video_or_rounds(tmp_path):
@@ -26,3 +27,6 @@ async def test_edge_reports_each_profiles_limit_and_0_without_video_or_rounds(tm
 
         limits = await poll_until(fetch_limits, lambda limits: limits.get("no-video") == 0)
         assert limits == {"healthy": get_profile(CAMERA.profile).max_update_cost, "no-video": 0, "disabled": 0}
+        await change_labels(cluster.deployment, {"healthy": {"depot": "south"}})
+        await set_rule(cluster.deployment, "depot=south")
+        await poll_until(fetch_limits, lambda limits: limits.get("healthy") == 0)

@@ -83,6 +83,7 @@ class Placement:
     arrived_at_s: float  # when the session opened, or when it became the device's primary one
     asked_at_s: float = -math.inf  # to move
     target_edge: str = ""
+    is_reassigned: bool = False  # a group has changed its home during this session, so it awaits no stability
 
 
 class WorkerLoad(NamedTuple):
@@ -197,7 +198,7 @@ class MovePlanner:
                 self._shed_excess(worker, own.name, [peer.name for peer in stable_peers], available_rates, now_s)
         if now_s >= self._returns_planned_at_s + _LISTING_DELAY_S:
             self._returns_planned_at_s = now_s
-            self._return_devices(workers, edges, stable_peers, available_rates, now_s)
+            self._return_devices(workers, edges, {peer.name for peer in stable_peers}, available_rates, now_s)
         self._update_offers(stable_peers if any(peer.spare_frame_rate for peer in stable_peers) else peers, now_s)
         utilization = sum(edge.frame_rate for edge in edges) / max(1, sum(edge.max_frame_rate for edge in edges))
         return [
@@ -275,7 +276,7 @@ class MovePlanner:
         self,
         workers: Sequence[WorkerLoad],
         edges: Sequence[EdgeListing],
-        stable_peers: Sequence[EdgeListing],
+        stable_names: Collection[str],
         available_rates: dict[str, float],
         now_s: float,
     ) -> None:
@@ -283,8 +284,13 @@ class MovePlanner:
 
         It takes more if its guests from that district are a larger share of all edges' guests.
         """
-        homes = {peer.name: peer for peer in stable_peers if peer.late_percent < _MAX_RETURN_LATE_PERCENT}
-        guests = [item for worker in workers for item in worker.placements.items() if item[1].home_edge in homes]
+        homes = {peer.name: peer for peer in edges[1:] if peer.late_percent < _MAX_RETURN_LATE_PERCENT}
+        guests = [
+            (session_id, placement)
+            for worker in workers
+            for session_id, placement in worker.placements.items()
+            if placement.home_edge in homes and (placement.is_reassigned or placement.home_edge in stable_names)
+        ]
         total_guest_count = max(len(guests), sum(edge.guest_count for edge in edges))
         return_rates = {
             name: min(available_rates[name], _MAX_RETURN_FRACTION * homes[name].max_frame_rate)

@@ -235,6 +235,8 @@ class WorkerPool:
             home_edge, state = self._resolve_groups(device_id, item.configured_home_edge, item.minimum_version)
             placement = item.worker.placements[item.session_id]
             if (home_edge, state) != (placement.home_edge, item.group_state):
+                is_primary = item.session_id not in item.worker.standby_session_ids
+                placement.is_reassigned |= is_primary and home_edge != placement.home_edge
                 placement.home_edge = home_edge
                 self._assignments[device_id] = item._replace(group_state=state)
                 command = commands[item.worker]
