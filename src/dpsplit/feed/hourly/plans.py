@@ -1,6 +1,7 @@
 """Decides which time of a query the files of hourly sums supply, and which the stored minutes do."""
 
 import bisect
+import functools
 import itertools
 import sqlite3
 from collections.abc import Iterable, Sequence
@@ -8,7 +9,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from dpsplit.feed.hourly import files
-from dpsplit.feed.hourly.files import FileKey, HourlyDirectory
+from dpsplit.feed.hourly.files import FileKey, HourlyDirectory, HourVersion
 
 
 class QueryPlan(NamedTuple):
@@ -39,13 +40,15 @@ def plan_query(
     found_files = directory.find_files(range(hours.start // 24, (hours.stop + 23) // 24), shard_periods)
     stored_versions = files.read_stored_versions(connection, hours) if found_files else {}
     file_periods: dict[FileKey, dict[int, tuple[int, int]]] = {}
+    # The shards of a day nearly always have the same current hours.
+    select_periods = functools.cache(functools.partial(_select_periods, boundaries))
     for key, file in found_files.items():
-        for hour, version in file.metadata.get_versions(directory.partition).items():
-            is_current = version.includes(stored_versions.get(hour))
-            for start, end in itertools.pairwise(version.list_boundaries(hour)):
-                index = bisect.bisect_right(boundaries, start)
-                if is_current and 0 < index < len(boundaries) and end <= boundaries[index]:
-                    file_periods.setdefault(key, {})[start] = end, index - 1
+        versions = file.metadata.get_versions(directory.partition).items()
+        current_hours = [
+            (hour, item.split_minute) for hour, item in versions if item.includes(stored_versions.get(hour))
+        ]
+        if periods := select_periods(tuple(current_hours)):
+            file_periods[key] = periods
     for file in directory.select_intact_files([found_files[key] for key in file_periods]):
         shard_periods[file.key.shard] |= file_periods[file.key]
         shard_files[file.key.shard][file.key.day] = file.path
@@ -61,3 +64,14 @@ def plan_query(
         for day, path in shard_files[shard].items():
             plans[items].files.setdefault(day, []).append(path)
     return list(plans.values())
+
+
+def _select_periods(boundaries: Sequence[int], hours: Iterable[tuple[int, int]]) -> dict[int, tuple[int, int]]:
+    """Return, by first minute, the end and the interval of each period of `hours`, which have their split minutes."""
+    periods = {}
+    for hour, split_minute in hours:
+        for start, end in itertools.pairwise(HourVersion(0, 0, 0, split_minute).list_boundaries(hour)):
+            index = bisect.bisect_right(boundaries, start)
+            if 0 < index < len(boundaries) and end <= boundaries[index]:
+                periods[start] = end, index - 1
+    return periods

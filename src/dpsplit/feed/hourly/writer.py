@@ -26,8 +26,9 @@ from dpsplit.feed.hourly.rows import HOUR_COLUMNS, MAX_VALUE, RowName, build_row
 from dpsplit.protocol.count_sums import SeriesSums
 from dpsplit.protocol.partitions import Partition
 
-# A query of one camera decodes one row group of each section and day.
-_PARQUET_OPTIONS = "FORMAT parquet, COMPRESSION zstd, PARQUET_VERSION v2, ROW_GROUP_SIZE 8192"
+# A query of one camera decodes one row group of each section and day. Scans of LZ4 take a quarter less
+# time than those of Zstandard, for a tenth more disk.
+_PARQUET_OPTIONS = "FORMAT parquet, COMPRESSION lz4_raw, PARQUET_VERSION v2, ROW_GROUP_SIZE 8192"
 _NAME_TYPES = dict.fromkeys(RowName._fields, "VARCHAR") | {"series_id": "BIGINT", "section": "TINYINT"}
 _NAME_COLUMNS = ", ".join(RowName._fields)
 
