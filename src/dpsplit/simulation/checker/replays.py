@@ -168,7 +168,7 @@ def check_fleet_replays(summary: Summary) -> None:
         for sequence, time_s, minute_s in values:
             captured_at_s = float(np.interp(sequence, knots[0], knots[1]))
             is_timely = -_MAX_ADVANCE_S <= time_s - captured_at_s <= _MAX_DELAY_S
-            is_in_minute = minute_s - _MAX_ADVANCE_S <= time_s < minute_s + 60
+            is_in_minute = minute_s - _MAX_ADVANCE_S <= time_s <= minute_s + 60  # times are rounded
             detail = (
                 f"a replayed crossing of {segment_key} from {captured_at_s:.1f} s is stored at {time_s:.1f} s, "
                 f"in the minute from {minute_s} s"
