@@ -14,7 +14,7 @@ from dpsplit.device import edge_session
 from dpsplit.device.budget import Budget
 from dpsplit.device.pending_slot import PendingSlot
 from dpsplit.device.state_machine import DeviceStateMachine
-from dpsplit.device.transitions import DeliverResult, SendDatagram
+from dpsplit.device.transitions import DeliverResult, ReportStatement, SendDatagram
 from dpsplit.edge.compilation import copy_items
 from dpsplit.flat_objects import FlatObject, declare_fields
 from dpsplit.privacy.layout import STATUS_INTERVAL
@@ -37,6 +37,7 @@ _pack_request = build_packer(REQUEST_STRUCT)
 _unpack_request = build_unpacker(REQUEST_STRUCT, RequestHeader)
 _allocate_release = build_allocator(Release)
 _cast_datagram = build_cast(SendDatagram)
+_cast_report = build_cast(ReportStatement)
 _cast_result = build_cast(DeliverResult)
 
 
@@ -219,6 +220,8 @@ class CompiledLinks(FlatObject):
         for action in device.machine.take_actions():
             if type(action) is DeliverResult:
                 device.record_result(_cast_result(action), now_s)
+            elif type(action) is ReportStatement and _cast_report(action).number == device.held_statement_number:
+                pass  # each window repeats it
             elif not (type(action) is SendDatagram and self._send_datagram(device, _cast_datagram(action), now_s)):
                 device.perform_action(action, now_s)
         self.clock.timers_s[device.index] = device.machine.timer_s

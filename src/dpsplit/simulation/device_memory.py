@@ -7,6 +7,9 @@ import asyncio
 import contextlib
 import ctypes
 import gc
+import io
+import math
+import mmap
 import os
 import statistics
 import sys
@@ -40,6 +43,7 @@ from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.simulation.loop_lag import LoopLag
+from dpsplit.transport import resolver
 from dpsplit.transport.credentials import Credentials
 from dpsplit.transport.rpc_server import serve_methods
 from dpsplit.transport.runtime import Runtime
@@ -122,11 +126,20 @@ def limit_threads() -> None:
 
 @contextlib.contextmanager
 def _open_unshared_file(path: Path) -> Iterator[BinaryIO]:
-    """A simulated device's files are regular and have one writer, so 6 system calls replace about 30."""
+    """A simulated device's files are regular and have one writer, so a few system calls replace about 30.
+
+    A rename over a file makes ext4 write that file at once. One call that overwrites a page is as safe from a kill.
+    """
+    buffer = io.BytesIO()
+    yield buffer
+    content = buffer.getvalue()
+    with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+        if os.fstat(file.fileno()).st_size <= len(content) <= mmap.PAGESIZE:
+            file.write(content)
+            return
     temporary_path = files.get_temporary_path(path)
     temporary_path.unlink(missing_ok=True)  # a crash may have left a link to a shared model
-    with temporary_path.open("wb", buffering=2**16) as file:
-        yield file
+    temporary_path.write_bytes(content)
     temporary_path.replace(path)
 
 
@@ -152,6 +165,7 @@ def prepare_shared_process() -> None:
     os.fsync = lambda descriptor: None  # type: ignore[assignment]
     files.open_file_atomically = _open_unshared_file  # type: ignore[assignment]
     asyncio.timeout = LoopLag().create_timeout  # type: ignore[assignment]
+    resolver._MAX_AGE_S = math.inf  # each lookup starts a thread, and no host of a simulation changes its address
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     gc.disable()
     _collect_garbage(_MAX_MEMORY_GROWTH_FACTOR * sys.getallocatedblocks())

@@ -12,9 +12,9 @@ from dpsplit.protocol.identity import Role
 from dpsplit.scenes.clips import Condition
 from dpsplit.simulation.scenario import Action, Scenario
 
-# A denser process has fuller batches. At these limits, its frames use a sixth of a core.
+# A denser process has fuller batches. At these limits, it uses a quarter of a core.
 _MAX_PROCESS_FRAME_RATE = 6000
-_MAX_PROCESS_DEVICE_COUNT = 400
+_MAX_PROCESS_DEVICE_COUNT = 1000
 # The interpreter delays the datagrams of a link with one of these faults. At this rate, that takes half of a core.
 _DELAYING_ACTIONS = (Action.DELAY_LINK, Action.STALL_LINK, Action.SLOW_LINK)
 _MAX_DELAYED_FRAME_RATE = 2400

@@ -51,6 +51,9 @@ _LEADER_POLL_INTERVAL_S = 0.2
 # In a deployment, these servers take no core from a frame. Here they yield to the frames, unless those alone could
 # fill the host and starve them (journal/other-districts-rate.md).
 _NICENESS_BY_ROLE = dict.fromkeys(SERVER_ROLES, 5) | {Role.EDGE: 0, Role.DEVICE: 0}
+# A precomputed device's round trip absorbs its wait for a core, and nothing absorbs an edge's.
+_DENSE_NICENESS_BY_ROLE = dict.fromkeys(SERVER_ROLES, 10) | {Role.EDGE: 0, Role.DEVICE: 8}
+_MIN_DENSE_FRAMES_PER_CORE_S = 2000
 _MAX_FRAMES_PER_CORE_S = 50
 _PRECOMPUTED_FRAME_WEIGHT = 0.005  # of a full device's frame
 _PRECOMPUTED_FRAME_TIME_S = 0.00007  # with the servers' share
@@ -121,6 +124,8 @@ class Host:
         frame_rate = sum(each.fps * (_PRECOMPUTED_FRAME_WEIGHT if each.is_precomputed else 1) for each in self._devices)
         if 0 < frame_rate <= _MAX_FRAMES_PER_CORE_S * count_cores():
             self._launcher.niceness_by_role |= _NICENESS_BY_ROLE
+        if sum(each.fps for each in self._devices) >= _MIN_DENSE_FRAMES_PER_CORE_S * count_cores():
+            self._launcher.niceness_by_role |= _DENSE_NICENESS_BY_ROLE
         self._controllers = {
             (role, name): ProcessController(
                 self._launcher, role, name, [configuration.get_data_directory(role, each) for each in member_names]

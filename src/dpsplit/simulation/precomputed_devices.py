@@ -30,7 +30,7 @@ from dpsplit.device.models import load_first_model
 from dpsplit.device.pending_slot import PendingSlot
 from dpsplit.device.state_machine import DeviceStateMachine
 from dpsplit.device.training_data import TrainingFrame, UpdateSource
-from dpsplit.device.transitions import Action, DeliverResult, Input
+from dpsplit.device.transitions import Action, DeliverResult, Input, ReportStatement
 from dpsplit.flat_objects import ArrayOf, FlatObject, declare_fields
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.datagrams import DEADLINE_MS, get_digest_prefix
@@ -141,6 +141,7 @@ class PrecomputedDevice(FlatObject):
     draws: ClipDraws
     layout: LayoutTable
     routes: list[Route]  # of the primary and the standby session
+    held_statement_number: int  # the device has reported it, and needs no fetch for it
     control_time_s: float  # when the latest input from a procedure call came; no later slot may precede it
     _table_values: Floats
     _offloaded_count_index: int
@@ -185,6 +186,7 @@ class PrecomputedDevice(FlatObject):
         self.scene = scene
         self.draws = draws
         self.routes = []
+        self.held_statement_number = -1
         self._routed_sessions: tuple[object, ...] = ()
         self._table = table
         self._table_values = table.values
@@ -255,6 +257,8 @@ class PrecomputedDevice(FlatObject):
     def perform_action(self, action: Action, now_s: float) -> None:
         self.driver.perform_action(action, now_s)
         self.update_routes()
+        if type(action) is ReportStatement and action.number <= self.runtime.fleet.statement.number:
+            self.held_statement_number = action.number
 
     @interpret_function
     def scan_datagram(self, plaintext: Any) -> None:

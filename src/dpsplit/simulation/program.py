@@ -63,9 +63,9 @@ START_POLL_INTERVAL_S = 0.5
 # A clip takes 22 MB. Its count does not depend on the machine, so that the seed alone fixes the scenes.
 _DEVICES_PER_CLIP, _MAX_CLIP_COUNT = 16, 64
 # The interval of a process's batches is this fraction of the shortest round trip, which absorbs it, within limits.
-_BATCH_ROUND_TRIP_FRACTION = 1 / 4
+_BATCH_ROUND_TRIP_FRACTION = 1 / 3
 _MIN_BATCH_INTERVAL_S = 0.004
-_MAX_BATCH_INTERVAL_S = 0.008
+_MAX_BATCH_INTERVAL_S = 0.012
 _MAX_HELD_REPLY_S = 0.5  # a process has room for the replies of this time
 # At a low frame rate, wake-ups cost more than frames, so all processes share a coarse grid if no link has a delay.
 _SPARSE_BATCH_INTERVAL_S, _MAX_SPARSE_FRAME_RATE = 0.02, 500
