@@ -14,7 +14,7 @@ from dpsplit.transport.runtime import Runtime
 
 APPROVER_NAME = "approver"
 VERSION_JUDGED = "version_judged"
-_CLIP_COUNT, _APPEARANCE_COUNT = 16, 3
+_CLIP_COUNT = 16
 
 _logger = logging.getLogger(__name__)
 
@@ -22,7 +22,7 @@ _logger = logging.getLogger(__name__)
 async def run_approver(runtime: Runtime, deployment_directory: Path, notify: Callable[..., None]) -> None:
     """`runtime` is the operator's, so no fault of the scenario reaches it."""
     key_directory, graphs = deployment_directory / APPROVAL_DIRECTORY_NAME, load_graphs()
-    inspector = Inspector(graphs, clip_count=_CLIP_COUNT, appearance_count=_APPEARANCE_COUNT)
+    inspector = Inspector(graphs, clip_count=_CLIP_COUNT)
     inspector.measure_model(load_reference_model(runtime.configuration, key_directory))
     notify(Ready.name)
     async for outcome in Approver(runtime, key_directory).watch_versions(inspector, DEFAULT_MAX_NORM):
