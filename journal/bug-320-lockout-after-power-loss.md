@@ -37,7 +37,7 @@ None of these asks whether the holder is silent, so a holder in a tunnel keeps i
 
 ## What is weaker (bug 1260)
 
-A block-level snapshot of a running machine passes every check if it keeps the disk's serial number and the MAC address, as a cloned virtual machine can, and starts before the holder's next grant. That takes about 5 minutes, but a holder that spends nothing gets no new grant. Both then offload until the holder's next renewal fences it, or its lease ends. The clone of a virtual machine that keeps its product UUID could already do so. Both runs are charged, so no budget is exceeded, but frames of one camera can get two payloads.
+A block-level snapshot of a running machine passes every check if it keeps the disk's serial number and the MAC address, as a cloned virtual machine can, or if the board had neither. It must also start before the holder's next grant. That takes about 5 minutes, but a holder that spends nothing gets no new grant. Both then offload until the holder's next renewal fences it, or its lease ends. The clone of a virtual machine that keeps its product UUID could already do so. Both runs are charged, so no budget is exceeded, but frames of one camera can get two payloads.
 
 A board still waits if the power fails between the accountant's commit and the write of the grant, or after a lost reply.
 
