@@ -1,10 +1,11 @@
 """Counts real videos' releases without a gap, and then the same payloads with gaps that are replayed.
 
-    PYTHONPATH=benchmarks python experiments/replay/measure_gap_counts.py DATA_DIRECTORY
+    PYTHONPATH=benchmarks python experiments/replay/measure_gap_counts.py DATA_DIRECTORY GAP_S
 
-A variant's figure is its count's difference from the uninterrupted one, in seconds of counts per gap.
+A variant's figure is its count's difference from the uninterrupted one, in percent of the gap's counts.
 """
 
+import math
 import sqlite3
 import sys
 from pathlib import Path
@@ -30,14 +31,12 @@ from dpsplit.protocol.messages import CameraDescription
 NAMES = ["pets", "bridge", "freeway", "motorway", "shopfront", "highway"]
 COST = 32_000
 START_S = 6000.0
-GAP_S = 33
+GAP_S = float(sys.argv[2])
+TRIAL_COUNT = math.ceil(1200 / GAP_S)
 SPEC = load_packaged_model().spec
-TRACKER = SegmentTracker()
 VARIANTS = {
     "default": {"_SEGMENT_S": release_log._SEGMENT_S},
-    "warm-up 1 s": {"_WARM_UP_S": 1.0},
-    "warm-up 15 s": {"_WARM_UP_S": 15.0, "_RING_S": 60.0},
-    "segments of 3 s": {"_SEGMENT_S": 3.0},
+    "warm-up 5 s": {"_WARM_UP_S": 5.0},
 }
 
 
@@ -76,9 +75,9 @@ def count_crossings(recording, payloads, gap):
     log.seal_segments(is_idle=True)
     feed.close_sessions([0])
     outputs.append(decode_message(feed.run_command(FeedCommand(0.0)), FeedOutput))
-    outputs += [
-        TRACKER.track_segment(SegmentJob(item, 1, camera, layout, 0, {0: 1}, {1: SPEC})) for item in log.segments
-    ]
+    tracker = SegmentTracker()
+    for segment in log.segments:
+        outputs.append(tracker.track_segment(SegmentJob(segment, 1, camera, layout, 0, {0: 1}, {1: SPEC})))
     connection = sqlite3.connect(":memory:")
     connection.executescript(
         "CREATE TABLE claim_log (claims); CREATE TABLE evicted_claims "
@@ -97,31 +96,27 @@ def count_crossings(recording, payloads, gap):
     return sequences
 
 
-def main():
-    totals = dict.fromkeys(VARIANTS, 0.0)
-    for name, recording in load_recordings(load_packaged_model(), NAMES, Path(sys.argv[1])).items():
-        fps = recording.view.fps
-        differences = {variant: [] for variant in VARIANTS}
-        rates = []
-        length = round(min(GAP_S * fps, len(recording.observations) - 20 * fps))
-        for start in np.linspace(8 * fps, len(recording.observations) - length - 8 * fps, 16).astype(int).tolist():
-            payloads = release_observations(recording.observations, layout=SPEC.layout, cost=COST).rows
-            expected_count = len(count_crossings(recording, payloads, range(-2, -1)))
-            rates.append(expected_count * fps / len(payloads))
-            for variant, values in VARIANTS.items():
-                with mock.patch.multiple(release_log, **values):
-                    count = len(count_crossings(recording, payloads, range(start, start + length)))
-                differences[variant].append(count - expected_count)
-        errors_s = {variant: round(np.mean(items) / np.mean(rates), 2) for variant, items in differences.items()}
-        print(
-            name,
-            f"{np.mean(rates):.2f} crossings/s",
-            {key: float(value) for key, value in errors_s.items()},
-            flush=True,
-        )
-        totals = {variant: totals[variant] + errors_s[variant] / len(NAMES) for variant in VARIANTS}
-    print("mean", {variant: round(float(value), 2) for variant, value in totals.items()})
+def measure_camera(name, recording):
+    """The video loops. Each gap follows at least 60 s of it, and 20 s follow the gap."""
+    fps = recording.view.fps
+    loop = recording.observations[recording.first_index :]
+    counts = dict.fromkeys(VARIANTS, 0)
+    expected_count = 0
+    gap_count = 0
+    for start in np.linspace(60 * fps, 60 * fps + len(loop), TRIAL_COUNT, endpoint=False).astype(int).tolist():
+        gap = range(start, start + round(GAP_S * fps))
+        observations = [loop[index % len(loop)] for index in range(gap.stop + round(20 * fps))]
+        payloads = release_observations(observations, layout=SPEC.layout, cost=COST).rows
+        sequences = count_crossings(recording, payloads, range(-2, -1))
+        expected_count += len(sequences)
+        gap_count += sum(sequence in gap for sequence in sequences)
+        for variant, values in VARIANTS.items():
+            with mock.patch.multiple(release_log, **values):
+                counts[variant] += len(count_crossings(recording, payloads, gap))
+    errors = {variant: round(100 * (count - expected_count) / gap_count, 1) for variant, count in counts.items()}
+    print(name, f"{gap_count} crossings in gaps", errors, flush=True)
 
 
 if __name__ == "__main__":
-    main()
+    for item in load_recordings(load_packaged_model(), NAMES, Path(sys.argv[1])).items():
+        measure_camera(*item)
