@@ -127,3 +127,40 @@ def test_shared_core_does_not_shrink_the_chunks(estimator):
     for _ in range(2400):
         record_batch(estimator, 0.1, cpu_time_s=0.024)
     assert estimator.max_chunk_size == pytest.approx(20, abs=1)
+
+
+def test_stall_of_a_mostly_idle_worker_sheds_almost_no_load(estimator):
+    """The worker refuses what 0.1 s have queued, and then serves 2,000 frames/s."""
+    for now_s in (1, 1.1):
+        estimator.record_backlog(0.05, now_s)
+        estimator.measure_capacity(now_s - 1e-6)
+    estimator.record_chunk(20, 220, 200)
+    for index in range(100):
+        estimator.record_idle_time(0.008)
+        estimator.record_chunk(20, 20, 0)
+        estimator.record_batch(0.002, 0.002)
+        estimator.measure_capacity(1.11 + 0.01 * index)
+        assert -20 < estimator.compute_spare_frame_rate(2000, now_s=1.11 + 0.009 * index) < 0
+
+
+@pytest.mark.parametrize(("idle_s", "has_recovered"), [(0.008, True), (0.002, False)])
+def test_limit_ends_when_the_worker_is_fast_again(estimator, idle_s, has_recovered):
+    """For 0.6 s it runs 1,000 frames/s and refuses many. Then it refuses none of 2,000."""
+    for index in range(140):
+        now_s = 1 + 0.01 * index
+        if index < 60:
+            estimator.record_chunk(10, 10, 10)
+        else:
+            estimator.record_chunk(20, 20, 0)
+            estimator.record_idle_time(idle_s)
+        estimator.record_backlog(0.05 * (index < 60), now_s)
+        estimator.record_batch(0.002, 0.002)
+        estimator.measure_capacity(now_s)
+        if index == 60:
+            assert estimator.compute_max_frame_rate(now_s) == pytest.approx(1000, rel=0.1)
+    assert (estimator.compute_max_frame_rate(now_s) > 5000) == has_recovered
+
+
+@pytest.mark.parametrize(("cpu_time_s", "is_stall"), [(0.001, True), (0.003, True), (0.007, False)])
+def test_long_batch_on_a_small_share_of_a_core_is_no_stall(cpu_time_s, is_stall):
+    assert (load.compute_stall_duration_s(0.1, cpu_time_s) > load.MIN_STALL_DURATION_S) == is_stall

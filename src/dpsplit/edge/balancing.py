@@ -198,7 +198,14 @@ class Balancer:
             earlier_counts = collections.Counter(self.planner.request_counts)
             await sleep_until_tick(_LOG_INTERVAL_S)
             if counts := collections.Counter(self.planner.request_counts) - earlier_counts:
-                _logger.info("devices asked to move in the last %g s, by reason: %s", _LOG_INTERVAL_S, dict(counts))
+                own = self._build_listing()
+                _logger.info(
+                    "devices asked to move in the last %g s, by reason: %s; the load is now %d of %d frames/s",
+                    _LOG_INTERVAL_S,
+                    dict(counts),
+                    own.frame_rate,
+                    own.max_frame_rate,
+                )
 
     async def _move_devices(self) -> None:
         planner = self.planner

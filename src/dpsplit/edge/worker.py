@@ -13,7 +13,7 @@ from dpsplit.common.child_process import ParentConnection
 from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.edge import admission, worker_messages
 from dpsplit.edge.detection import DetectionService
-from dpsplit.edge.load import MIN_STALL_DURATION_S, compute_target_utilization
+from dpsplit.edge.load import MIN_STALL_DURATION_S, compute_stall_duration_s, compute_target_utilization
 from dpsplit.edge.reporting.exchange import FeedCommand
 from dpsplit.edge.reporting.worker_feed import WorkerFeed
 from dpsplit.edge.secure_socket import SecureSocket
@@ -74,12 +74,15 @@ class Worker:
             if self._commands:
                 parent.send_message(self._run_commands())
             request_count = service.serve_batch() if events or has_work else 0
+            if not has_work:  # several requests have gathered within a batch interval, so a longer wait was a stall
+                max_idle_s = _BATCH_INTERVAL_S if request_count > 1 else timeout_s
+                service.load.record_idle_time(min(start_s - end_s, max_idle_s))
             self._finish_batch(start_s)
             now_s = time.monotonic()
             cpu_time_s = time.thread_time()
             service.load.record_batch(now_s - start_s, cpu_time_s - start_cpu_time_s)
             service.load.measure_capacity(now_s)
-            if now_s - end_s - (cpu_time_s - end_cpu_time_s) > timeout_s + MIN_STALL_DURATION_S:
+            if compute_stall_duration_s(now_s - end_s, cpu_time_s - end_cpu_time_s) > timeout_s + MIN_STALL_DURATION_S:
                 service.load.record_stall(now_s)
             has_work = bool(service.waiting_count or self._commands or self._feed.has_pending_layouts)
             # At a low rate, sleeping would add a wake-up to each request, and gather no batch.
