@@ -257,7 +257,9 @@ class SlotRunner:
         )
         self._has_progress.set()
         for outcome in held_outcomes:
-            self._forward_message(outcome)
+            self._port.send_message(outcome)
+            # The clock would show how long the cells and the noise took, and a replay states the next slot's time.
+            self._observe_outcome(outcome, send_at_s)
 
     def _compute_clock_offset_s(self, source_offset_s: float) -> float:
         """A header has a file's own timestamp, and otherwise the capture on the wall clock."""
