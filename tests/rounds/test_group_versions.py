@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from dpsplit.approval.approver import Approver
+from dpsplit.approval.approver import Approver, read_state
 from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError
 from dpsplit.detector.model import load_packaged_model
@@ -114,6 +114,25 @@ async def test_rollback_signs_only_weights_that_are_approved_and_not_withdrawn(f
         with pytest.raises(DpsplitError, match=cause):
             await build_approver(fleet).renew_serving_model()
     assert (await build_registry(fleet).get_version()).version == 3
+
+
+@pytest.mark.parametrize("is_renewal", [False, True])
+async def test_withdrawal_during_the_commit_prevents_the_signature(fleet, monkeypatch, is_renewal):
+    async def withdraw_and_commit(registry, **arguments):
+        monkeypatch.setattr(RegistryClient, "commit_model", commit_model)
+        await registry.commit_model(content=load_packaged_model().content)
+        await build_approver(fleet).approve_version(0, ACCEPTING_INSPECTOR, withdraws_earlier=True)
+        return await registry.commit_model(**arguments)
+
+    await serve_model(fleet, TRAINED)
+    if not is_renewal:
+        await serve_model(fleet, build_trained_model(seed=1))
+    commit_model = RegistryClient.commit_model
+    monkeypatch.setattr(RegistryClient, "commit_model", withdraw_and_commit)
+    with pytest.raises(DpsplitError, match="withdrawn"):
+        await (build_approver(fleet).renew_serving_model() if is_renewal else set_version(fleet, version=2))
+    state = read_state(fleet.directory / "approval")
+    assert state.serial == state.min_serial
 
 
 async def test_watch_signs_nothing_during_a_trial_nor_just_before_it(fleet):

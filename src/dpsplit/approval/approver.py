@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import fcntl
+import functools
 from collections.abc import AsyncIterator, Callable, Iterator
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -288,14 +289,17 @@ class Approver:
             raise DpsplitError(f"the model is refused: {'; '.join(verdict.faults)}")
         with self._lock_key():
             state = read_state(self._key_directory)
-            self._check_withdrawals(model, state, is_attended=True, remedy="no group can have them")
+            self._check_group_model(model, state)
             state.group_digest = model.digest
             state.base_digests |= {model.build_base_model().digest}
             write_file_atomically(self._key_directory / STATE_FILE_NAME, encode_message(state))
 
     async def sign_group_version(self, statement: ModelVersion, model: Model) -> ServingVersion:
         """Sign the model of `reserve_group_model`. It does not serve, and it does not become the reference."""
-        return await self._sign_version(statement, model, lambda state: None)
+        return await self._sign_version(statement, model, functools.partial(self._check_group_model, model))
+
+    def _check_group_model(self, model: Model, state: ApproverState) -> None:
+        self._check_withdrawals(model, state, is_attended=True, remedy="no group can have them")
 
     async def renew_serving_model(self) -> int:
         """Commit and sign the serving weights again, above every group's version, and return their new version.
@@ -306,12 +310,16 @@ class Approver:
         source = await self._registry.get_version(serving.version)
         model = parse_model(await self._registry.get_content(source))
         serial = check_approval(self._runtime.configuration, model.digest, serving.approval)
-        if serial < max(read_state(self._key_directory).min_serial, self._runtime.fleet.min_approval_serial):
-            raise ConflictError(f"the serving approval {serial} is withdrawn; run `dpsplit models approve`")
+
+        def check_serial(state: ApproverState) -> None:
+            if serial < max(state.min_serial, self._runtime.fleet.min_approval_serial):
+                raise ConflictError(f"the serving approval {serial} is withdrawn; run `dpsplit models approve`")
+
+        check_serial(read_state(self._key_directory))
         statement = await self._registry.commit_model(reason=self._reason, source_version=serving.version)
         if statement.digest != model.digest:
             raise ConflictError(f"version {statement.version} lacks the weights of version {serving.version}")
-        await self._serve_version(await self._sign_version(statement, model, lambda state: None))
+        await self._serve_version(await self._sign_version(statement, model, check_serial))
         return statement.version
 
     async def _serve_version(self, approved: ServingVersion) -> None:
