@@ -143,22 +143,19 @@ def test_stall_of_a_mostly_idle_worker_sheds_almost_no_load(estimator):
         assert -20 < estimator.compute_spare_frame_rate(2000, now_s=1.11 + 0.009 * index) < 0
 
 
-@pytest.mark.parametrize(("idle_s", "has_recovered"), [(0.008, True), (0.002, False)])
-def test_limit_ends_when_the_worker_is_fast_again(estimator, idle_s, has_recovered):
+@pytest.mark.parametrize(("frame_rate", "has_excess"), [(2000, False), (4000, True)])
+def test_limit_moves_no_device_once_the_worker_carries_all_frames_again(estimator, frame_rate, has_excess):
     """For 0.6 s it runs 1,000 frames/s and refuses many. Then it refuses none of 2,000."""
     for index in range(140):
         now_s = 1 + 0.01 * index
-        if index < 60:
-            estimator.record_chunk(10, 10, 10)
-        else:
-            estimator.record_chunk(20, 20, 0)
-            estimator.record_idle_time(idle_s)
+        estimator.record_chunk(*(10, 10, 10) if index < 60 else (20, 20, 0))
         estimator.record_backlog(0.05 * (index < 60), now_s)
         estimator.record_batch(0.002, 0.002)
         estimator.measure_capacity(now_s)
         if index == 60:
-            assert estimator.compute_max_frame_rate(now_s) == pytest.approx(1000, rel=0.1)
-    assert (estimator.compute_max_frame_rate(now_s) > 5000) == has_recovered
+            assert estimator.compute_spare_frame_rate(frame_rate, now_s) < -1000
+    assert (estimator.compute_spare_frame_rate(frame_rate, now_s) < -20) == has_excess
+    assert estimator.compute_spare_frame_rate(frame_rate, now_s + 2) <= 0
 
 
 @pytest.mark.parametrize(("cpu_time_s", "is_stall"), [(0.001, True), (0.003, True), (0.007, False)])

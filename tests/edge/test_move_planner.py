@@ -104,19 +104,19 @@ def test_only_a_lasting_lag_behind_other_edges_limits_the_load(peer_percent, dur
     assert limit.compute_max_spare_rate(1000, 10_000, 600) == math.inf
 
 
-def test_unstable_edge_is_a_target_only_when_the_stable_ones_are_full():
+@pytest.mark.parametrize(("times_s", "unstable_count"), [((1, 2), 0), ((1, 5), 5)])
+def test_unstable_edge_takes_only_a_lasting_excess_that_the_stable_ones_cannot(times_s, unstable_count):
     planner = MovePlanner()
     plan_moves(planner, {}, [build_listing("unstable", excess_frame_rate=1000)], 0)
     peers = [build_listing("unstable", spare=5000), build_listing("stable", spare=10 * FPS)]
     placements = build_placements(*["own"] * 100)
-    for now_s in (1, 2):
+    for now_s in times_s:
         command = plan_moves(planner, placements, peers, now_s, excess=15 * FPS)
-    assert collections.Counter(command.target_keys.values()) == {
-        compute_edge_key("stable"): 10,
-        compute_edge_key("unstable"): 5,
-    }
+    assert collections.Counter(command.target_keys.values()) == collections.Counter(
+        {compute_edge_key("stable"): 10, compute_edge_key("unstable"): unstable_count}
+    )
     assert set(command.offered_edge_keys) == {compute_edge_key("stable")}
-    assert planner.request_counts["load"] == sum(planner.request_counts.values()) == 15
+    assert planner.request_counts["load"] == sum(planner.request_counts.values()) == 10 + unstable_count
 
 
 @pytest.mark.parametrize(

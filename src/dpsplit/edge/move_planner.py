@@ -7,7 +7,8 @@ plans fit together without an agreement. A device moves for one of two reasons:
   so an edge sheds that much and no more.
 - Its home edge has spare capacity again, and is stable. The device itself never asks that edge.
 
-An edge is unstable after an excess or repeated outages. It is then offered only if no stable edge has spare capacity.
+An edge is unstable after an excess or repeated outages. It is then offered only if no stable edge has spare capacity,
+and takes only an excess that lasts. Edges that all stall now and then would otherwise pass their devices around.
 
 A request is only an offer: the device probes the other edge first. journal/sessions-and-moves.md has the measurements.
 """
@@ -44,6 +45,7 @@ _MAX_RETURN_DELAY_S = 960.0
 _INCIDENT_MEMORY_S = 300.0
 _MIN_INCIDENT_INTERVAL_S = 10.0  # incidents that are closer together count as one
 _MIN_DELAYING_EXCESS_RATE = 1000  # frames/s; a smaller excess is no incident
+_LASTING_EXCESS_S = 4.0
 # Devices return at this fraction of their home edge's capacity per `_LISTING_DELAY_S`.
 _MAX_RETURN_FRACTION = 0.2
 # No device returns to an edge whose median device misses this share of its deadlines. Most such trials would fail.
@@ -177,6 +179,7 @@ class MovePlanner:
         self._offers_drawn_at_s = -math.inf
         self._stabilities: dict[str, _Stability] = {}  # by peer
         self.request_counts = dict.fromkeys(map(str, MoveReason), 0)
+        self._excess_since_s = math.inf
         self._spare_since_s: dict[str, float] = {}  # by peer: since when it has had spare capacity during this excess
 
     def plan_moves(
@@ -193,9 +196,14 @@ class MovePlanner:
             self._recent_moves.popleft()
         for move in self._recent_moves:
             available_rates[move.target_edge] = available_rates.get(move.target_edge, 0) - move.placement.fps
+        self._excess_since_s = min(self._excess_since_s, now_s) if own.excess_frame_rate else math.inf
+        stable_names = [own.name, *(peer.name for peer in stable_peers)]
+        is_lasting = now_s >= self._excess_since_s + _LASTING_EXCESS_S
+        target_rates = available_rates if is_lasting else {name: available_rates[name] for name in stable_names}
         for worker in workers:
-            if worker.spare_frame_rate < 0 < max(available_rates.values()):
-                self._shed_excess(worker, own.name, [peer.name for peer in stable_peers], available_rates, now_s)
+            if worker.spare_frame_rate < 0 < max(target_rates.values()):
+                self._shed_excess(worker, own.name, stable_names, target_rates, now_s)
+        available_rates |= target_rates
         if now_s >= self._returns_planned_at_s + _LISTING_DELAY_S:
             self._returns_planned_at_s = now_s
             self._return_devices(workers, edges, {peer.name for peer in stable_peers}, available_rates, now_s)
