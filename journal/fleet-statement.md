@@ -62,3 +62,29 @@ command and the manual name the firewall rule and the rotation.
 | 40,000 | 1.39 to 1.77 s | 0.43 to 0.92 s |
 
 Two polls of 1 s in series bound the second column at about 2 s.
+
+## Lists in chunks
+
+One transaction limited the list to 200,000 keys, which half a fleet's replacement uses up. Every change, even a stop, sent up to 6.4 MB to each of 200 servers, and appended 8.5 MB to the operator's change log. The groups' table adds up to 5 MB.
+
+| Option | Verdict |
+| --- | --- |
+| Individually signed revocations, merged by union | Not built. A server could not show that it has them all, and a restore and a rotation would need a second path. |
+| Dropping the keys whose certificate has expired | Not built. A renewal needs the list, and certificates now last six years. |
+| Shorter digests | Not built. It only doubles the limit. |
+| **Appending, and chunks of 64 KiB that are named by their digests** | Chosen. The signed body is unchanged, and a list below 2,048 keys keeps its format on the wire, in the store and in the log. An old sorted list is a valid prefix. |
+
+- Chunks' digests are unsigned, so a relay can attach others. It can waste a receiver's memory up to the list's limit, and cannot alter the list. Downloads of several calls take turns, and a small change takes no turn.
+- **A log must stay complete by itself.** A statement names chunks that another operator has written, whose log may be lost. So each operator logs every chunk once.
+- The store keeps the groups' table whole, because a change would leave its chunks unused, and deleting them races with another operator's write. So each statement still logs and stores that table.
+- A list that is no multiple of 32 bytes would shift every appended key. A successor cuts it first.
+- A device already fetched a statement only when its `device_number` rose, and never for a session. At a first boot it now waits for its own edge, so that the model's connection carries it.
+
+With 250,000 revoked keys, a further revocation transfers and logs under 128 KiB instead of 8 and 11 MB. Five runs each, at a load average of 60 to 70:
+
+| Revoked devices | Command with its push | Polling alone |
+| --- | --- | --- |
+| 1 | 2.0 to 2.3 s | 0.4 to 1.3 s |
+| 1,000,000 | 2.4 to 3.7 s | 0.3 to 0.7 s |
+
+Every server still holds the keys as a Python set, and rewrites its whole file at a change.

@@ -40,6 +40,28 @@ Files are named by their digests, so an old, empty or damaged archive can only l
 | It has the archive after | 99 s | 230 s |
 | The slowest of 170 charges a second: during the reading; the replacement | 3.7 s; 1.5 s | 2.0 s; 1.6 s |
 
-A third run had the 262,800 versions of five years, with values of 1.1 kB. It wrote about 850 files a second, and read every value back rightly. The benchmark then failed on the scan's empty last page, which is fixed, so that run gave no figures.
+## Five years
 
-**What stands in the way.** By extrapolation, five years take 17 minutes to back up, 31 to restore and 39 to copy to a new member, and every hourly backup holds all 30 GB. A backup should leave out what its base has, as it does for counts. Pages are copied one at a time, at 13 to 29 MB/s.
+No host had the 90 GB, so this run has the 262,800 versions with their records, and values of 1.1 kB in a memory file system. It shows what the number of keys and files costs, and nothing about disks. The machine was a Xeon with a load average of 30 to 65. Every value was compared, before and after the restore.
+
+| Step | One run |
+| --- | --- |
+| In etcd; a member's anonymous memory | 299 MB; 979 MB |
+| All members are killed, and serve again | 22 s |
+| An empty member serves; it has the archive | 6 s; 173 s |
+| The slowest of 170 charges a second: while all is read; during the replacement | 1.0 s; 0.14 s |
+| A whole backup | 60 s, 750 MB |
+| The next one, with `--base` | 8 s, 117 MB |
+| A restore of that one | 315 s |
+
+**Backups.** Each held every version: 30 GB an hour, after five years. One with a base now leaves out the versions of earlier files. A chain of hourly increments was rejected on paper: it needs 43,800 files, and each would hold its versions as whole files of 2.7 MB. So a backup keeps the last 4,096 versions, which by then are deltas, and becomes a file to keep only when it has 4,096 more. A restore can add old versions, so a base from before one counts for nothing.
+
+| What else would have ended or grown | Result |
+| --- | --- |
+| Certificates expired after two years, and only the offline authority renews them. | Six years. Revocation is permanent, so the price is a lost key that nobody has revoked. Renewal by the servers would put the authority's key on them. |
+| The logs of `dpsplit up` | Two files of 64 MiB for each process |
+| Outcomes, the helper's answers, the store's gaps, counts | Already bounded |
+| The approver: 272 bytes of sketch, and an entry in the log and the change log, for each version | Kept: 71 MB of sketches, and by estimate 400 MB more |
+| `models list` and `privacy-report` verify every version. | Kept: about 80 s, by the cost of the signatures |
+
+**What stands in the way.** At real sizes, by extrapolation from the 30,000 versions, a restore takes 31 minutes, during which no grant is given, and a new member's archive 39. Pages are copied one at a time, at 13 to 29 MB/s. A restore should serve first and load the old versions afterwards, which needs a way to resume. The archive has been tested with killed processes, but not under power loss.
