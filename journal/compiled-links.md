@@ -1,5 +1,7 @@
 # Compiled links, on their events' times
 
+[The compiled state machine](compiled-state-machine.md) has replaced the three sequences and the interpreter's queue that this file describes. The events' times are unchanged.
+
 ## Problem
 
 A precomputed device cost 243 microseconds per frame, against a goal of 40, and [small steps were exhausted](precomputed-devices.md#what-stands-in-the-way). The lag of a simulator's process also counted as the product's latency: in [the second full run](time-table-2.md), 8 of 80 device hosts held 68% of the lost frames. The link's logic must exist once, so a port was no option.

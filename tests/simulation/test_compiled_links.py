@@ -16,6 +16,7 @@ import socket
 import sys
 import time
 import types
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -285,7 +286,7 @@ def replay_inputs(process, monkeypatch):
     return machine, actions
 
 
-@pytest.mark.parametrize(("fps", "fault_fraction"), [(15, 0), (1, 0), (30, 0), (15, 0.02)])
+@pytest.mark.parametrize(("fps", "fault_fraction"), [(15, 0), (1, 0), (30, 0), (15, 0.02), (15, 0.2)])
 async def test_compiled_link_sends_and_delivers_what_the_interpreted_one_does(
     start_process, monkeypatch, fps, fault_fraction
 ):
@@ -345,6 +346,13 @@ async def test_frame_calls_no_interpreted_method_and_leaks_no_object(start_proce
     assert call_counts.total() < 10 * FPS, call_counts
     assert len(process.read_records(0, RecordKind.RESULT)) > 20 * FPS
     assert count_slots() < slot_count + FPS
+
+
+async def test_error_of_an_interpreted_method_ends_the_batch(start_process):
+    process = start_process()
+    process.devices[0].recorder.record_event = Mock(side_effect=OSError("the disk is full"))
+    with pytest.raises(OSError, match="the disk is full"):
+        process.run_frames(1)
 
 
 async def test_due_batch_precedes_each_step_of_a_burst_of_tasks(start_process, monkeypatch):

@@ -5,6 +5,7 @@ from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView
+from dpsplit.simulation.device_memory import _open_unshared_file
 from dpsplit.simulation.fleet import Fleet
 from dpsplit.simulation.frame_bank import CameraKind, build_frame_bank
 from dpsplit.simulation.host import _choose_full_device_niceness
@@ -76,3 +77,15 @@ def test_precomputed_emissions_follow_those_of_a_full_device(tmp_path):
 
     assert measure_distance(0) < measure_distance(20) / 2
     assert sum(map(len, precomputed_draws)) == pytest.approx(sum(map(len, full_draws)), rel=0.2)
+
+
+def test_simulated_file_has_exactly_its_latest_content_and_leaves_a_shared_model_unchanged(tmp_path):
+    path = tmp_path / "file"
+    for content in (b"first", b"equal", b"a longer one", b"short", bytes(2**16)):
+        with _open_unshared_file(path) as file:
+            file.write(content)
+        assert path.read_bytes() == content
+    (tmp_path / "shared").hardlink_to(path)
+    with _open_unshared_file(path) as file:
+        file.write(b"1" * 2**16)
+    assert (tmp_path / "shared").read_bytes() == bytes(2**16)
