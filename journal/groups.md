@@ -43,3 +43,35 @@ A version's cameras are fixed when it is set. If they followed the labels, a cam
 
 ## Measured
 
+`python -m benchmarks.group_changes` runs the commands against 1,500 simulated cameras and two edges, all on two cores that other work shared, at a load average of 35 to 150 on 32 cores. Times are seconds from the command's start until the feed showed the change on every affected camera.
+
+| Run | Frames/s | Move 1,000 | Version to 1% | Pause 1,000 | Resume | Rollback | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 5 | Not recorded | Measured for over 2 minutes | - | - | - | None |
+| 2 | 2 | 4.7 | 54 | 8.9 | 4.4 | 35 | F2 once |
+| 3 | 2 | 485 after 120 s | 61 | 9.7 | 4.5 | - | F2 twice |
+| 4 | 2 | 637 after 120 s | 65 | 16.5 | 9.3 | 45 | None |
+| 5 | 2 | 95% after 27 s, later 532 | 65 | 9.2 | 5.9 | 32 | None |
+| 6 | 1 | 95% after 68 s, later 793 | - | - | - | - | None |
+
+- A dash means that the simulation ended first.
+- Of a version's time, 27 to 38 s were its measurement. Up to 20 s of the rest, and of a rollback, are the delay that spreads downloads.
+- The violations were a defect of the replay, which dated crossings up to 1.1 s late at low frame rates. It was fixed before run 4.
+- In runs 3 and 4, the starved target reported an excess, and was then unstable for two minutes. That delay keeps guests from moving back and forth, which one reassignment cannot do, so from run 5 it does not apply to one.
+- In runs 5 and 6, the edges then shed hundreds of cameras to each other after stalls. A home is a preference, so a group does not prevent that.
+- No round committed in these runs, so a group's version beside committing rounds has only unit tests.
+
+`python -m benchmarks.label_cost`, 400,000 cameras with six labels each, once, on the same cores, without edges:
+
+| Step | Cost |
+| --- | --- |
+| Pause one route | 5.4 s |
+| A home edge for all | 8.5 s, and a table of 4.4 MB |
+| A version on 1% | 10.8 s |
+| `compare`, without stored counts; `list` | 9.1 s; 3.6 s |
+| Change one camera's label, without and with groups | 0.9 s; 4.2 s |
+| A server's lookup of one camera | 6.4 µs, beside 560 µs for an accountant's opening of a run |
+
+About 3 s of each command decode the labels. Sending a table of that size to 160 edges was not measured.
+
+The procedure of `docs/buses.md` was also run with two RTSP cameras on one board. After a kill and a new boot ID they offloaded within 12 s, and a copy of their files beside them was refused.
