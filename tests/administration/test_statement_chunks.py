@@ -1,7 +1,10 @@
 """Long lists of revoked devices travel, are stored and are logged in chunks."""
 
+import asyncio
 import hashlib
 import shutil
+import subprocess
+import sys
 
 import pytest
 from msgspec.structs import replace
@@ -18,9 +21,29 @@ from dpsplit.transport.rpc_server import serve_methods
 from dpsplit.transport.statement_relay import fetch_statement, push_statement, synchronize_server
 from tests.support.accountant import open_operator
 from tests.support.backups import create_backup, replace_store
+from tests.support.releases import FIXED_THIRD_RELEASE_COMMIT, extract_release
 from tests.support.store import serve_store
 
 CHUNK_KEY_COUNT = CHUNK_BYTES // 32
+# Revokes the keys on its standard input, and writes a backup.
+RELEASED_PROGRAM = """
+import asyncio, sys
+from pathlib import Path
+from dpsplit.configuration.deployment import Configuration
+from tests.support import accountant, backups, deployment, store
+
+async def revoke_keys():
+    existing = object.__new__(deployment.Deployment)
+    existing.configuration = Configuration.model_validate_json(sys.argv[1])
+    existing._runtimes = []
+    keys = set(map(bytes.fromhex, sys.stdin))
+    async with store.serve_account_roles(existing), accountant.open_operator(existing) as client:
+        await client.change_statement(client.build_action("revoke", ""), revoked_device_keys=keys)
+        await backups.create_backup(existing, Path(sys.argv[2]))
+    await existing.close()
+
+asyncio.run(revoke_keys())
+"""
 
 
 class CountingNetwork(Network):
@@ -128,4 +151,28 @@ async def test_restore_needs_only_the_log_of_the_last_statement(deployment, back
         later_path = await create_backup(deployment, backup_path.with_name("later"))
     (deployment.configuration.data_directory / "operator/operator/changes.jsonl").unlink()
     await replace_store(deployment, later_path, is_change_log_lost=True)
+    assert await read_stored_keys(deployment) == keys
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+async def test_long_list_of_the_last_release_stays_whole_in_the_store(deployment, tmp_path, is_restored):
+    """That release stored the list inside the statement, so the store has none of its chunks."""
+    keys = build_keys(0, 2 * CHUNK_KEY_COUNT + 5)
+    backup_path = tmp_path / "backup"
+    for role in Role.STORE, Role.ACCOUNTANT, Role.COORDINATOR, Role.OPERATOR:
+        deployment.build_runtime(role)
+    (release_directory := tmp_path / "release").mkdir()
+    options = extract_release(FIXED_THIRD_RELEASE_COMMIT, release_directory)
+    options |= {"input": "\n".join(key.hex() for key in keys), "text": True, "cwd": release_directory}
+    table = deployment.configuration.model_dump_json(exclude_defaults=True)
+    command = [sys.executable, "-c", RELEASED_PROGRAM, table, backup_path]
+    await asyncio.to_thread(subprocess.run, command, check=True, **options)
+    assert deployment.build_runtime(Role.OPERATOR).fleet.revoked_device_keys == keys
+    assert await read_stored_keys(deployment) == keys
+    if is_restored:
+        await replace_store(deployment, backup_path)
+    else:
+        keys |= build_keys(len(keys), 1)
+        async with serve_store(deployment):
+            await revoke_keys(deployment, keys)
     assert await read_stored_keys(deployment) == keys

@@ -288,17 +288,17 @@ class OperatorClient:
             signed = sign_successor(self.runtime, stored, change, restore_version=self.restore_version)
             if signed is None:
                 return servers
-            await self._write_chunks(signed, stored.signed if stored.revision else None)
+            await self._write_chunks(signed, stored.chunk_digests)
             puts = encode_statement(signed) | build_log_put(action)
             if await self.commit_change(Transaction({HEADER_KEY: stored.revision}, puts)):
                 await self.runtime.fleet.adopt_statement(signed)
                 return servers
 
-    async def _write_chunks(self, signed: SignedFleetStatement, stored: SignedFleetStatement | None) -> None:
-        """Log and store the chunks of `signed`. The store has those of `stored`."""
+    async def _write_chunks(self, signed: SignedFleetStatement, stored_digests: Collection[bytes]) -> None:
+        """Log the chunks of `signed`, and store those that are not in `stored_digests`."""
         chunks = split_revocations(signed)
         await asyncio.to_thread(append_chunks, self.runtime, chunks)
-        digests = list(chunks.keys() - split_revocations(stored).keys())
+        digests = list(chunks.keys() - set(stored_digests))
         for start in range(0, len(digests), MAX_CALL_CHUNK_COUNT):
             puts = encode_chunks({digest: chunks[digest] for digest in digests[start : start + MAX_CALL_CHUNK_COUNT]})
             await retry_unavailable(functools.partial(self.store.commit_transaction, Transaction({}, puts)))

@@ -66,6 +66,7 @@ class StatementChange(NamedTuple):
 class StoredStatement(NamedTuple):
     signed: SignedFleetStatement | None
     revision: int
+    chunk_digests: tuple[bytes, ...] = ()  # that the store holds for it; release 0.3 stored no chunks
 
 
 def list_servers(runtime: Runtime) -> list[Endpoint]:
@@ -140,7 +141,8 @@ async def read_stored_statement(runtime: Runtime, store: Store, *, accepts_unver
                 f"the store's fleet statement is not valid, and no server that answers holds another: {error}. After "
                 "a restore of a backup from before a rotation, run `dpsplit fleet publish --unverified`"
             ) from error
-    return StoredStatement(signed, header.revision if header else ABSENT_REVISION)
+    head = statement_records.decode_statement(values) if signed else None
+    return StoredStatement(signed, header.revision if header else ABSENT_REVISION, head.revoked_chunks if head else ())
 
 
 async def _has_store_adopted_later_statement(runtime: Runtime) -> bool:

@@ -79,9 +79,12 @@ def list_statements(value_sets: Iterable[Mapping[str, bytes]]) -> list[SignedFle
 
 
 def select_highest_statement(statements: Iterable[SignedFleetStatement]) -> dict[str, bytes]:
-    """Return the records of the last signed statement with the highest number, if there is one."""
+    """Return the records of the last signed statement with the highest number, if there is one.
+
+    They include the chunks of a statement of release 0.3, which holds its whole list.
+    """
     signed = max(reversed(list(statements)), key=lambda item: item.decode_body().number, default=None)
-    return encode_statement(signed) if signed and signed.signature else {}
+    return encode_chunks(split_revocations(signed)) | encode_statement(signed) if signed and signed.signature else {}
 
 
 def _get_part_key(index: int) -> str:
