@@ -21,6 +21,7 @@ SERIAL_NUMBER_PATHS = (
 )
 BLOCK_DEVICE_DIRECTORY = Path("/sys/block")
 NETWORK_DEVICE_DIRECTORY = Path("/sys/class/net")
+_MAX_CLOCK_READ_S = 0.0005
 _DISK_IDENTIFIER_PATTERNS = ("*/wwid", "*/serial", "*/device/wwid", "*/device/serial")
 _PERMANENT_ADDRESS_TYPE = b"0"  # NET_ADDR_PERM: neither random nor set by software
 _CARD_SERIAL_NUMBER_SLICE = slice(18, 28)  # of the hexadecimal CID; it covers the field of both SD and eMMC
@@ -127,5 +128,8 @@ def _read_card_identifiers() -> bytes | None:
 
 def get_suspended_s() -> float:
     """Return for how long this board has been suspended since it booted. The monotonic clock omits that time."""
-    monotonic_s = time.monotonic()
-    return time.clock_gettime(time.CLOCK_BOOTTIME) - monotonic_s
+    while True:
+        monotonic_s = time.monotonic()
+        boot_time_s = time.clock_gettime(time.CLOCK_BOOTTIME)
+        if time.monotonic() - monotonic_s < _MAX_CLOCK_READ_S:  # a preemption between the reads is no suspension
+            return boot_time_s - monotonic_s
