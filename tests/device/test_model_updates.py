@@ -40,8 +40,8 @@ async def test_held_version_is_not_requested_after_a_move_to_an_edge_that_lags(u
     assert await requested_versions.get() == 3
 
 
-@pytest.mark.parametrize(("interval_s", "expected_spread_s"), [(10, 1), (100, 10), (600, 20), (3600, 20)])
-async def test_downloads_are_spread_over_a_tenth_of_a_round(monkeypatch, interval_s, expected_spread_s):
+@pytest.mark.parametrize(("interval_s", "expected_spread_s"), [(10, 1), (60, 6), (120, 20), (600, 20), (3600, 20)])
+async def test_downloads_are_spread_over_a_part_of_a_round(monkeypatch, interval_s, expected_spread_s):
     spreads_s = asyncio.Queue()
     monkeypatch.setattr(models.random, "uniform", lambda _, spread_s: spreads_s.put_nowait(spread_s) or spread_s)
     runtime = Mock(**{"fleet.min_approval_serial": 0, "configuration.rounds.interval_s": interval_s})
@@ -51,6 +51,26 @@ async def test_downloads_are_spread_over_a_tenth_of_a_round(monkeypatch, interva
     updater.observe_version(2)
     assert await spreads_s.get() == expected_spread_s
     assert task.cancel()
+
+
+@pytest.mark.parametrize(
+    ("interval_s", "busy_count", "expected_wait_s"),
+    [(600, 0, 10), (600, 2, 50), (600, 99, 130), (120, 99, 30), (60, 99, 3)],
+)
+async def test_download_yields_to_a_busy_link_for_a_bounded_time(monkeypatch, interval_s, busy_count, expected_wait_s):
+    wait = AsyncMock(side_effect=lambda awaitable, timeout_s: awaitable.close())
+    monkeypatch.setattr(models, "wait_with_timeout", wait)
+    monkeypatch.setattr(models.random, "uniform", lambda _, max_s: max_s / 2)
+    updater = models.ModelUpdater(
+        Mock(**{"configuration.rounds.interval_s": interval_s}),
+        models.HeldModel(load_packaged_model(), version=1),
+        link=Mock(),
+        load_model=AsyncMock(),
+        on_change=Mock(),
+        is_link_busy=Mock(side_effect=[True] * busy_count + [False]),
+    )
+    await updater._wait_for_download_time()
+    assert sum(call.args[1] for call in wait.call_args_list) == expected_wait_s
 
 
 async def test_stalled_download_leaves_its_edge_once_and_only_its_first_failover_cancels_a_call(updater_and_call):

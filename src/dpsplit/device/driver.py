@@ -125,6 +125,7 @@ class Driver:
             link=self._link,
             load_model=self._load_model,
             on_change=self._observe_model,
+            is_link_busy=self._is_link_busy,
         )
         self.trainer: Trainer = Trainer(
             runtime,
@@ -231,6 +232,10 @@ class Driver:
             case link_messages.RenewGrant():
                 self._is_renewal_awaited = True
                 self._account.request_reservation()
+
+    def _is_link_busy(self) -> bool:
+        primary = self.machine.sessions.primary
+        return primary is not None and primary.is_busy()
 
     def _observe_model(self, model: Model, version: int | None) -> None:
         self.handle_input(_describe_model(model, version))

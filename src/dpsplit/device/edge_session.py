@@ -28,6 +28,7 @@ from dpsplit.protocol.timeliness import OUTCOME_COUNT, OUTCOME_MODULUS, Outcome
 
 # The least time between two heartbeats of which the first has no reply.
 HEARTBEAT_RETRY_S = 0.25
+_BUSY_LATE_PERCENT = 5  # above which a device defers a download
 # The gain of the estimators, and the timeout's multiple of the deviation, are TCP's (RFC 6298).
 _SMOOTHING_FACTOR = 1 / 8
 _DEVIATION_FACTOR = 4.0
@@ -290,6 +291,10 @@ class EdgeSession(FlatObject):
         """The reply may answer either transmission. A longer timeout lets the next request measure (Karn's rule)."""
         self.answered_request_s = max(self.answered_request_s, sent_at_s)
         self.timeout_s = max(self.timeout_s, now_s - sent_at_s + _MIN_TIMEOUT_MARGIN_S)
+
+    def is_busy(self) -> bool:
+        """Return whether the edge has no room for background work, or the session's recent frames were late."""
+        return not self.replay_invitation or self._late_percent > _BUSY_LATE_PERCENT
 
     def end_window(self, now_s: float) -> None:
         """State the result of the complete window in the following requests, and start the next."""

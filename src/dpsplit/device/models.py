@@ -37,6 +37,9 @@ LoadedT = TypeVar("LoadedT")
 _MIN_PART_TIMEOUT_S, _MAX_PART_TIMEOUT_S = 5, 80
 # A download takes an edge's control process about 2 ms, so a district of 5,000 cameras needs half of its core.
 _MAX_DOWNLOAD_SPREAD_S = 20
+# A download yields to late frames for half of what the round interval has beyond this, and for at most the maximum.
+_MIN_DEFERRING_INTERVAL_S = 60
+_MAX_DEFERRAL_S = 120
 _MAX_DOWNLOAD_FRACTION = 0.2  # of the round interval
 # A busy edge resets connections. When a fleet starts, all do, so a device leaves for that only after this time.
 _MAX_BUSY_EDGE_S = 5
@@ -125,7 +128,9 @@ class ModelUpdater:
         link: EdgeLink,
         load_model: Callable[[Model], Awaitable[None]],
         on_change: Callable[[Model, int | None], None],
+        is_link_busy: Callable[[], bool] = lambda: False,
     ) -> None:
+        self._is_link_busy = is_link_busy
         self._runtime = runtime
         self._link = link
         self._load_model = load_model
@@ -159,13 +164,24 @@ class ModelUpdater:
         """Reach `minimum_version`, the latest at this run's start, then follow the edge's versions until cancelled."""
         self._minimum_version = max(minimum_version, 1)
         self._activate_model(self.held)
-        spread_s = min(self._runtime.configuration.rounds.interval_s / 10, _MAX_DOWNLOAD_SPREAD_S)
         while True:
             await self._download_version(lambda: self._minimum_version)
             await self._is_outdated.wait()
-            await wait_with_timeout(self._is_withdrawn.wait(), random.uniform(0, spread_s))
+            await self._wait_for_download_time()
             await self._download_version(lambda: max(self._announced_version, self.held.version))
             self._is_outdated.clear()
+
+    async def _wait_for_download_time(self) -> None:
+        """Spread the fleet's downloads, and thin them while they make frames late. A withdrawal ends the wait."""
+        interval_s = self._runtime.configuration.rounds.interval_s
+        deferral_s = min(max(0.0, interval_s - _MIN_DEFERRING_INTERVAL_S) / 2, _MAX_DEFERRAL_S)
+        spread_s = min(interval_s / 10 + deferral_s / 3, _MAX_DOWNLOAD_SPREAD_S)
+        waited_s = delay_s = random.uniform(0, spread_s)
+        while not await wait_with_timeout(self._is_withdrawn.wait(), delay_s):
+            if waited_s >= deferral_s or not self._is_link_busy():
+                return
+            delay_s = random.uniform(0, 2 * spread_s)
+            waited_s += delay_s
 
     def _observe_statement(self) -> None:
         if self.is_current and self._has_withdrawn_approval():
