@@ -91,6 +91,17 @@ async def test_device_moves_to_an_edge_that_only_its_own_edge_can_name(tmp_path,
         await running.detect_until(lambda result: link.edge.name == "added" and result.source == "offloaded")
 
 
+async def test_device_opens_a_standby_with_an_unpublished_edge_that_starts_later(tmp_path, monkeypatch):
+    monkeypatch.setattr("dpsplit.device.edge_link.STANDBY_DELAY_S", 0.01)
+    monkeypatch.setattr("dpsplit.device.edge_link._MAX_STANDBY_DELAY_S", 0.2)
+    async with EdgeCluster(tmp_path).run_servers() as cluster, cluster.run_device() as running:
+        await running.detect_until_offloaded()
+        edges = (EdgeEndpoint(name="added", port=next(generate_free_ports()), worker_count=1),)
+        await cluster.start_server(Role.EDGE, "added", cluster.configuration.model_copy(update={"edges": edges}))
+        link = running.device.driver._link
+        await running.detect_until(lambda result: link._standby and link._standby.edge.name == "added")
+
+
 async def test_published_edge_can_be_a_home(tmp_path):
     async with EdgeCluster(tmp_path).run_servers() as cluster:
         edge = EdgeEndpoint(name="added", port=next(generate_free_ports()), worker_count=1)

@@ -10,7 +10,7 @@ import asyncio
 import contextlib
 import random
 import time
-from collections.abc import Callable, Coroutine, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
 from typing import Any, TypeVar
 
 from dpsplit.clients.edge_list import merge_edges
@@ -112,13 +112,17 @@ class EdgeSearch:
         self._attempt_lock = asyncio.Lock()
 
     async def run_passes(
-        self, list_candidates: Callable[[], list[Endpoint]], *, intervals_s: Iterator[float], delays_s: Iterator[float]
+        self,
+        list_candidates: Callable[[], Awaitable[list[Endpoint]]],
+        *,
+        intervals_s: Iterator[float],
+        delays_s: Iterator[float],
     ) -> None:
         """Return once a session has started. `intervals_s` separate the probes, and `delays_s` the passes."""
 
         async def start_probes() -> None:
             for delay_s in delays_s:
-                for edge in list_candidates():
+                for edge in await list_candidates():
                     async with self._attempt_lock:
                         if edge in self._probes:
                             continue
