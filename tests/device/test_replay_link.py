@@ -70,3 +70,24 @@ def test_an_invitation_bounds_the_requests_and_ends_within_four_busy_intervals(s
     for _ in range(4):
         invitation = choose_invitation(invitation, session_count, is_busy=True)
     assert invitation == 0
+
+
+async def test_a_discard_ends_the_upload_in_flight():
+    async def call_method(*arguments, **options):
+        calls.append(asyncio.current_task())
+        log.discard_releases()
+        await asyncio.Event().wait()
+
+    calls = []
+    world = start_dead_zone()
+    capture_frames(world, 2 * FPS)
+    log = world.machine.log
+    log.seal_segments(is_idle=True)
+    fleet = SimpleNamespace(min_approval_serial=0, add_listener=id)
+    runtime = SimpleNamespace(fleet=fleet, client=SimpleNamespace(call_method=call_method))
+    link = replay_link.ReplayLink(runtime, world.machine, get_edge=None, get_camera=lambda: None)
+    with pytest.raises(UnavailableError, match="discarded"):
+        await asyncio.wait_for(link._replay_segment("edge", 0, world.now_s), 60)
+    await asyncio.wait(calls)
+    assert calls[0].cancelled()
+    assert not (log.segments or log.queued_count)

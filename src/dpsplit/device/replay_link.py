@@ -15,7 +15,7 @@ from typing import NamedTuple, NoReturn
 
 from msgspec import structs
 
-from dpsplit.common.errors import DpsplitError, InvalidInputError
+from dpsplit.common.errors import DpsplitError, InvalidInputError, UnavailableError
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.device.problem_log import ProblemLog
@@ -236,6 +236,8 @@ class ReplayLink:
         has_delayed_releases = False
         try:
             while not call.done():
+                if self._segments is not self._log.segments:
+                    raise UnavailableError("the queue was discarded during an upload")
                 await asyncio.wait([call], timeout=_ROUND_TRIP_POLL_INTERVAL_S)
                 has_delayed_releases |= primary is None or primary.round_trip_s > max_round_trip_s
         finally:

@@ -1,6 +1,7 @@
 """Procedure calls over HTTP and mutual TLS 1.3, or as datagrams."""
 
 import asyncio
+import contextlib
 import contextvars
 import functools
 import logging
@@ -8,6 +9,7 @@ import math
 import random
 import re
 import socket
+import struct
 import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
@@ -56,6 +58,7 @@ _MAX_ROUND_TRIP_S = 2.0
 _MAX_SEGMENT_BYTES = MAX_DATAGRAM_BYTES + 8 - 20  # the UDP header for the TCP header
 _SO_MAX_PACING_RATE = 47
 _UNLIMITED_RATE = -1
+_ZERO_LINGER = struct.pack("ii", 1, 0)  # a close then discards what the kernel has not sent
 
 _ServerT = TypeVar("_ServerT")
 
@@ -68,6 +71,15 @@ class _Call:
     timeout_s: float
     byte_rate: int | None = None
     server: Identity | None = None
+    paced_transport: asyncio.Transport | None = None
+
+    def discard_paced_request(self) -> None:
+        """A plain close would go on sending it, for many seconds."""
+        if self.paced_transport is not None:
+            with contextlib.suppress(OSError, AttributeError):  # its socket is closed or None
+                tcp_socket = self.paced_transport.get_extra_info("socket")
+                tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _ZERO_LINGER)
+                self.paced_transport.abort()
 
 
 # aiohttp passes no argument of a request on to its connector.
@@ -112,6 +124,7 @@ class _Connector(aiohttp.TCPConnector):
         except (OSError, AttributeError) as error:  # the transport is closing, and its socket is closed or None
             connection.close()
             raise ConnectionResetError("the server closed the connection") from error
+        call.paced_transport = transport if call.byte_rate else None
         return connection
 
 
@@ -138,7 +151,7 @@ class RpcClient:
     ) -> ResponseT:
         """Make one attempt. Raise the server's error, or UnavailableError if no answer arrives in `timeout_s`.
 
-        The kernel paces a request over TLS to at most `byte_rate` bytes per second.
+        The kernel paces a request over TLS to at most `byte_rate` bytes per second. Such a request ends with its call.
         """
         call = self.call_identified_method(endpoint, method, request, timeout_s=timeout_s, byte_rate=byte_rate)
         return (await call)[1]
@@ -164,7 +177,11 @@ class RpcClient:
                 response = await self._network.exchange(endpoint, method.name, body, send)
             if method.uses_datagrams:
                 self._round_trip_s = min(time.monotonic() - started_at_s, _MAX_ROUND_TRIP_S)
+        except asyncio.CancelledError:
+            call.discard_paced_request()
+            raise
         except (OSError, aiohttp.ClientError) as error:
+            call.discard_paced_request()
             if method.uses_datagrams and isinstance(error, TimeoutError):
                 self._round_trip_s = min(max(2 * self._round_trip_s, _MIN_BACKOFF_ROUND_TRIP_S), _MAX_ROUND_TRIP_S)
             # In TLS 1.3, a client whose certificate is rejected often sees only a closed connection.
