@@ -11,7 +11,7 @@ Unless stated, figures are from a 32-core Xeon with a load average of 30 to 65 f
 | Accountant | 0.44 to 0.59 ms | 0.22 ms: HPKE 0.056, the device's signature 0.11 with its key, and the grant's 0.037 |
 | Each etcd member | 0.07 to 0.09 ms | Not counted |
 | The Python in front of etcd, on all three members | 0.08 to 0.11 ms | |
-| Calls per second | 8,100 to 13,600, and once 4,900 at a load of 80 | 36,000 on eight cores |
+| Calls per second | 8,100 to 13,600, and 4,000 to 4,900 at loads of 80 to 140 | 36,000 on eight cores |
 
 So accountants scale out, and the store carried the 6,700 calls/s that open 400,000 runs in 60 s. We did not find its ceiling. **We had expected to redesign the store's path, and the rate was never the problem.** The number of calls was: a camera made three or four in its first minute, and 400,000 that wait sent one datagram a second each.
 
@@ -56,7 +56,7 @@ Adding accountants, edges and feed services made each other's work grow. Reading
 
 Only the third was timed by itself. Letting each caller scan a share of the keys on every accountant would have kept `status` current, but a scan costs the store about 6 s of Python and 13 s of etcd, however it is divided.
 
-**A wrong guess.** The first version refreshed only a large fleet's scan, so a fleet that was enrolled after the accountants' start was never noticed, and the summary took 21 s. After that, `status` still took 16 s just after a restart, because the first scan competes with the fleet's start. It now leaves out the budgets until that scan ends. The scan was also slower than it had to be: pages ended at 584 keys, and each range waited for etcd to catch up. Without both, a disk's digest takes 15 s instead of 19.
+**A wrong guess.** The first version refreshed only a large fleet's scan, so a fleet that was enrolled after the accountants' start was never noticed, and the summary took 21 s. After that, `status` still took 16 s just after a restart, because the first scan competes with the fleet's start. It now leaves out the budgets until that scan ends, and took 4.6 s then and 3.6 s afterwards, at a load above 80. It takes 3 s with 3,000 accounts. The scan was also slower than it had to be: pages ended at 584 keys, and each range waited for etcd to catch up. Without both, a disk's digest takes 15 s instead of 19.
 
 ## Rounds and imports
 
@@ -70,12 +70,13 @@ A round ranks a random sample of 12,000 cameras that can pay, and reads them by 
 | The next round's announcement | 9.8, 21.7, 5.5 | 10.7, 23.0, 6.2 | 11.2, 23.1, 7.2 |
 | The new version on the edge | 12.8, 22.4, 5.9 | 19.4, 29.4, 9.8 | 21.5, 31.6, 11.3 |
 
-**Cameras still spread their downloads over 20 s.** A district of 2,500 then takes a quarter of its control process and 42 Mbit/s, on top of 110. Those processes are what limits an edge's cameras, and the downloads have [pushed a host over](time-table-3.md#why-the-last-ones-were-last) before. Halving the spread would gain 10 s in a round of 600 and double that burst. The approver now polls every 2 s instead of 10, which gains 4 s on average for nothing.
+**Downloads yield to frames.** We first left them alone: a district of 2,500 that spreads them over 20 s takes a quarter of its control process and 42 Mbit/s, on top of 110. Then a run of 120,000 cameras with rounds of 120 s, and so a spread of 12 s, fell to 70 to 80% on time for 20 s after each version, and 90% had it only after 36 s. Nothing slowed the downloads once they did harm. That spread is now 20 s. A camera whose last second was over 5% late, or whose edge invites no replays, draws another time within 40 s, for a bounded part of the round. Both signals existed, and neither depends on pixels. This has only unit tests. A shorter spread would gain 10 s in a round of 600, and double the burst. The approver polls every 2 s instead of 10, which gains 4 s on average for nothing.
 
 An import of 500 or more cameras scanned every account, from a snapshot that etcd keeps for 60 s. It now reads its keys. A file of lines for over 128 cameras read all layouts, and one for the whole fleet exceeded the limit of 64 MiB.
 
 ## What stands in the way
 
 - **The store's own restart.** After all three members were killed at the peak of a start, the accountants were healthy after 65 s. etcd opens the 1.9 GB four times in a row, at 7 to 9 s each: to read each disk's position, to compare two disks, to serve, and on the joining member. The comparison takes 15 s more. Keeping the first copy running for the comparison would save one of those. We left that protocol alone, since it is what refuses an old or damaged disk.
+- **After a power loss of 120,000 cameras on many machines,** the store took 27 s, and the cameras 30 s more. Six accountants need 11 s of CPU for them, and a camera that has waited long retries only every 10 to 15 s. We did not shorten that backoff, since it is what keeps 400,000 from flooding the accountants.
 - **A call's cryptography** is half of its cost. A session key per run would remove it from renewals, but not from a start.
 - **The Python in front of etcd** is one process per member. At 0.1 ms per call, the three carry about 30,000 calls/s.
