@@ -40,7 +40,7 @@ async def test_held_version_is_not_requested_after_a_move_to_an_edge_that_lags(u
     assert await requested_versions.get() == 3
 
 
-@pytest.mark.parametrize(("interval_s", "expected_spread_s"), [(10, 1), (60, 6), (120, 20), (600, 20), (3600, 20)])
+@pytest.mark.parametrize(("interval_s", "expected_spread_s"), [(10, 1), (60, 18), (120, 20), (600, 20), (3600, 20)])
 async def test_downloads_are_spread_over_a_part_of_a_round(monkeypatch, interval_s, expected_spread_s):
     spreads_s = asyncio.Queue()
     monkeypatch.setattr(models.random, "uniform", lambda _, spread_s: spreads_s.put_nowait(spread_s) or spread_s)
@@ -55,7 +55,7 @@ async def test_downloads_are_spread_over_a_part_of_a_round(monkeypatch, interval
 
 @pytest.mark.parametrize(
     ("interval_s", "busy_count", "expected_wait_s"),
-    [(600, 0, 10), (600, 2, 50), (600, 99, 130), (120, 99, 30), (60, 99, 3)],
+    [(600, 0, 10), (600, 2, 50), (600, 99, 130), (120, 99, 30), (60, 99, 9)],
 )
 async def test_download_yields_to_a_busy_link_for_a_bounded_time(monkeypatch, interval_s, busy_count, expected_wait_s):
     wait = AsyncMock(side_effect=lambda awaitable, timeout_s: awaitable.close())

@@ -40,6 +40,7 @@ _MAX_DOWNLOAD_SPREAD_S = 20
 # A download yields to late frames for half of what the round interval has beyond this, and for at most the maximum.
 _MIN_DEFERRING_INTERVAL_S = 60
 _MAX_DEFERRAL_S = 120
+_APPROVAL_TIME_S = 12  # from a version's commit to its announcement; the spread ends within half an interval
 _MAX_DOWNLOAD_FRACTION = 0.2  # of the round interval
 # A busy edge resets connections. When a fleet starts, all do, so a device leaves for that only after this time.
 _MAX_BUSY_EDGE_S = 5
@@ -175,7 +176,7 @@ class ModelUpdater:
         """Spread the fleet's downloads, and thin them while they make frames late. A withdrawal ends the wait."""
         interval_s = self._runtime.configuration.rounds.interval_s
         deferral_s = min(max(0.0, interval_s - _MIN_DEFERRING_INTERVAL_S) / 2, _MAX_DEFERRAL_S)
-        spread_s = min(interval_s / 10 + deferral_s / 3, _MAX_DOWNLOAD_SPREAD_S)
+        spread_s = min(max(interval_s / 10, interval_s / 2 - _APPROVAL_TIME_S), _MAX_DOWNLOAD_SPREAD_S)
         waited_s = delay_s = random.uniform(0, spread_s)
         while not await wait_with_timeout(self._is_withdrawn.wait(), delay_s):
             if waited_s >= deferral_s or not self._is_link_busy():
