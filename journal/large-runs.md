@@ -32,3 +32,7 @@ The third was the simulator's fault, and its remedy is harder on the product. A 
 | 64 unfinished starts per process | 45 s | 2,776 |
 | A lag of at most 20 ms | 60 s | 86 |
 | **A lag of at most 60 ms** | 43 s | 29 |
+
+## A second look
+
+**The question.** With [stateless probes and one handshake at a time](edge-search.md), shared scans and 16 accountants, do 400,000 cameras start, and what breaks next? And do 120,000 survive the hard traffic at 3 frames/s, before we pay for 15?
