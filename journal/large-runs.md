@@ -36,3 +36,32 @@ The third was the simulator's fault, and its remedy is harder on the product. A 
 ## A second look
 
 **The question.** With [stateless probes and one handshake at a time](edge-search.md), shared scans and 16 accountants, do 400,000 cameras start, and what breaks next? And do 120,000 survive the hard traffic at 3 frames/s, before we pay for 15?
+
+These two runs shared 376 cores, from which the hypervisor withheld up to 60% per host. They cost 240 core-hours, 45 of them for a start that failed on a port in use while we watched another host.
+
+**400,000 cameras, at commit 039771cd, started without a storm.** Half had a session after 55 s and 90% after 118 s; four slow hosts made the last wait 269 s. But only 42% of the frames were on time, at 1 frame/s. We had sized the cluster by frames, and what saturated it was the work per camera.
+
+| Process | Cores | Largest parts |
+| --- | --- | --- |
+| 60 edges | 78 | Datagram calls, mostly **replay permits**: 35% of a control process |
+| 22 hosts of cameras | 131 | Batches that scan idle cameras, renewals, and a poll of 60 times a second while a camera waits |
+| 32 feed services | 21 | A pass over all cameras' alerts: 25% |
+| 16 accountants | 8 | 13,000 renewals a second, because every grant was young |
+| Store | 7 | |
+
+The replay had been built that hour, and it broke the rule that lateness adds no load: each late camera asked for a permit. The checker also found 29 replayed crossings that were dated 1 to 2 s late. No small test had shown either.
+
+**120,000 cameras at 3 frames/s, at 4bd5161c, survived every fault, but slowly.** They started at 99.5%.
+
+| Event | Result | Cause |
+| --- | --- | --- |
+| No fault | A decay to 93%, with 550,000 sessions at offered edges in the run | After one stall, a worker took the rate that it had served for its capacity, and edges passed cameras around. |
+| A quarter of the edges fail, and a depot starts | 95% of their cameras had moved after 1.8 s. The fleet stayed at 97 to 99%. | |
+| A new version | 72 to 80% for 20 s | Downloads were spread over only 12 s of a round of 120. |
+| A third returns from a partition | 98% after 55 s; the last camera after 47 s | That churn and a version's downloads, on the same control processes |
+| Everything restarts | 98% after 56 s | The store needed 27 s, and six accountants 30 s more. |
+| Violations | 6, all of the replay | Four crossings were dated into the previous minute, and two releases stated a wrong time. |
+
+## The large runs
+
+**The question.** With those faults corrected, do 120,000 cameras at 15 frames/s meet their goals under the hard traffic, and do 400,000 at 5 frames/s? Both send about 2 million frames/s, which at 135 microseconds per simulated frame and 85 on an edge's host, tunnels included, needs about 1,000 cores.
