@@ -53,12 +53,13 @@ A version's cameras are fixed when it is set. If they followed the labels, a cam
 | 4 | 2 | 637 after 120 s | 65 | 16.5 | 9.3 | 45 | None |
 | 5 | 2 | 95% after 27 s, later 532 | 65 | 9.2 | 5.9 | 32 | None |
 | 6 | 1 | 95% after 68 s, later 793 | - | - | - | - | None |
+| 7 | 1 | 8.8 | 46 | 10.2 | 5.7 | 27 | None |
 
 - A dash means that the simulation ended first.
-- Of a version's time, 27 to 38 s were its measurement. Up to 20 s of the rest, and of a rollback, are the delay that spreads downloads.
+- Of a version's time, 25 to 38 s were its measurement. Up to 20 s of the rest, and of a rollback, are the delay that spreads downloads.
 - The violations were a defect of the replay, which dated crossings up to 1.1 s late at low frame rates. It was fixed before run 4.
 - In runs 3 and 4, the starved target reported an excess, and was then unstable for two minutes. That delay keeps guests from moving back and forth, which one reassignment cannot do, so from run 5 it does not apply to one.
-- In runs 5 and 6, the edges then shed hundreds of cameras to each other after stalls. A home is a preference, so a group does not prevent that.
+- In runs 5 and 6, the edges then shed hundreds of cameras to each other after stalls. A home is a preference, so a group does not prevent that. Run 7 had the edges' fix for that, and a less busy machine: 274 of its 345,000 frames timed out.
 - No round committed in these runs, so a group's version beside committing rounds has only unit tests.
 
 `python -m benchmarks.label_cost`, 400,000 cameras with six labels each, once, on the same cores, without edges:
@@ -74,4 +75,4 @@ A version's cameras are fixed when it is set. If they followed the labels, a cam
 
 About 3 s of each command decode the labels. Sending a table of that size to 160 edges was not measured.
 
-The procedure of `docs/buses.md` was also run with two RTSP cameras on one board. After a kill and a new boot ID they offloaded within 12 s, and a copy of their files beside them was refused.
+The procedure of `docs/buses.md` was also run with two RTSP cameras on one board. After a kill and a new boot ID they offloaded within 12 s, and a copy of their files beside them was refused. Their counts were not checked, because the mock cameras replayed the same clip, which a device does not release twice.
