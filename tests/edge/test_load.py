@@ -161,3 +161,15 @@ def test_limit_moves_no_device_once_the_worker_carries_all_frames_again(estimato
 @pytest.mark.parametrize(("cpu_time_s", "is_stall"), [(0.001, True), (0.003, True), (0.007, False)])
 def test_long_batch_on_a_small_share_of_a_core_is_no_stall(cpu_time_s, is_stall):
     assert (load.compute_stall_duration_s(0.1, cpu_time_s) > load.MIN_STALL_DURATION_S) == is_stall
+
+
+def test_lasting_losses_correct_a_first_measurement_that_is_too_high(estimator):
+    """Its devices back off, so it refuses only one release in twenty."""
+    for index in range(200):
+        now_s = 1 + 0.01 * index
+        frame_count = 80 if index < 40 else 40
+        estimator.record_chunk(frame_count, frame_count, frame_count // 20)
+        estimator.record_backlog(0.05, now_s)
+        estimator.record_batch(0.004, 0.004)
+        estimator.measure_capacity(now_s)
+    assert estimator.compute_max_frame_rate(now_s) == pytest.approx(4000, rel=0.1)
