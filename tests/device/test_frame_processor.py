@@ -95,7 +95,7 @@ def test_slow_board_skips_the_network_and_keeps_up(network_s, expected_share):
 
 
 @pytest.mark.parametrize(
-    ("network_s", "shift_s", "expected_share"), [(0.035, 0.01, 1), (0.035, 0.02, 0.67), (0.05, 0.02, 0.33)]
+    ("network_s", "shift_s", "expected_share"), [(0.035, 0.01, 1), (0.03, 0.018, 0.57), (0.05, 0.02, 1 / MAX_STRIDE)]
 )
 def test_saturated_single_core_leaves_time_for_the_link(network_s, shift_s, expected_share):
     assert run_board(network_s, 0, shift_s=shift_s, has_one_core=True)[0] == pytest.approx(expected_share, abs=0.02)
@@ -148,6 +148,38 @@ def test_deferred_keyframe_and_its_successor_get_the_boxes_of_the_network():
     expected_boxes, deferred_indexes = list_boxes(np.inf)
     assert not deferred_indexes
     assert list_boxes(0) == (expected_boxes, [7])
+
+
+@pytest.mark.parametrize(
+    ("keyframe_interval", "keyframe_busy_s", "remaining_s", "expected_indexes"),
+    [
+        (30, 0.15, -0.01, [30, 31, 32]),
+        (15, 0.15, -0.01, [30, 45]),
+        (5, 0.15, -0.01, []),
+        (30, 0.15, 0.01, []),
+        (30, 0.06, -0.01, []),
+    ],
+    ids=["backlog", "short interval", "frequent keyframes", "in time for the slot", "late for another cause"],
+)
+def test_overloaded_board_drops_a_few_frames_that_are_late_behind_a_keyframe(
+    keyframe_interval, keyframe_busy_s, remaining_s, expected_indexes
+):
+    pacer, dropped_indexes = NetworkPacer(has_one_core=True), []
+    for index in range(60):
+        is_keyframe = index % keyframe_interval == 0
+        busy_s = keyframe_busy_s if is_keyframe else 0.055
+        if pacer.judge_frame(index / 15, busy_s, remaining_s=remaining_s, is_keyframe=is_keyframe) is Verdict.DROP:
+            dropped_indexes.append(index)
+    assert [index for index in dropped_indexes if index >= 30] == expected_indexes
+
+
+def test_dropped_frame_has_the_previous_boxes_and_releases_nothing(monkeypatch):
+    processor = build_processor()
+    previous = process_frame(processor, 0)
+    monkeypatch.setattr(NetworkPacer, "judge_frame", lambda *_, **__: Verdict.DROP)
+    dropped = processor.process_frame(Frame(1, 1 / 15, 0, None, assignment=SlotAssignment(None, (), 0)), 1)
+    assert dropped.boxes is previous.boxes and dropped.objects is None
+    assert (dropped.frame.index, dropped.slot_number) == (1, 1)
 
 
 def test_late_frames_skip_the_network_only_behind_a_slow_decoder():

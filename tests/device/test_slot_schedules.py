@@ -477,3 +477,17 @@ def test_wait_leaves_time_for_a_slow_output(output_s, expected_max_wait_s):
     timing.observe_output_time(output_s)
     max_wait_s = timing.observe_frame(SlotAssignment(Slot(0, 0), (), 0), 0.03).max_wait_s
     assert max_wait_s == pytest.approx(expected_max_wait_s)
+
+
+@pytest.mark.parametrize(
+    ("late_interval", "is_overloaded", "expected_is_late"), [(5, False, True), (5, True, False), (3, True, True)]
+)
+def test_overloaded_board_keeps_a_timely_wait_up_to_one_late_frame_in_three(
+    late_interval, is_overloaded, expected_is_late
+):
+    timing = LiveTiming()
+    timing.is_overloaded = is_overloaded
+    timing.observe_responses([0.09] * 60)
+    for index in range(200):
+        timing.observe_frame(SlotAssignment(Slot(index, 0), (), 0), 0.03 if index % late_interval else 0.1)
+    assert timing.is_late == expected_is_late

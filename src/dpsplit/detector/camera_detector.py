@@ -40,6 +40,11 @@ class CameraDetector:
     def model(self) -> Model:
         return self.network.model
 
+    @property
+    def is_skipping(self) -> bool:
+        """Whether the network has recently skipped many frames. Any thread may read this."""
+        return self._skipped_share > _SLOW_SKIPPED_SHARE
+
     def prepare_model(self, model: Model) -> None:
         """Do the slow part of `load_model`. Raise InvalidInputError if `model` cannot run."""
         self.network.prepare_model(model)
@@ -92,7 +97,7 @@ class CameraDetector:
             monitor.covered_probability,
             monitor.moved_probability,
             self._latest_stillness,
-            is_slow=self._skipped_share > _SLOW_SKIPPED_SHARE or self.network.name == "small",
+            is_slow=self.is_skipping or self.network.name == "small",
             drift=self._drift.draw_drift(timestamp_s),
             score_gains=self.closeups.measure_gains(candidates, self.model.spec, timestamp_s),
         )

@@ -257,7 +257,8 @@ class CameraDevice:
             self._send_message(processed.build_message(timing))
         if assignment is not None:
             self._send_slots(assignment)
-            self._processor.max_delay_s = math.inf if self._timing.is_late else self._timing.max_wait_s
+            self._timing.is_overloaded = self._processor.detector.is_skipping
+            self._processor.max_delay_s = self._timing.max_wait_s
             self._results.min_timeout_s = self._timing.reply_time_s
             self._results.unstarted_reason = Reason.TIMEOUT if self._timing.is_late else Reason.DEVICE_OVERLOADED
             if self._timing.is_camera_late:

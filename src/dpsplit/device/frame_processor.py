@@ -30,7 +30,7 @@ class ProcessedFrame(NamedTuple):
     model: Model
     candidates: Boxes
     boxes: Boxes  # the local result
-    objects: EmittedObjects | None  # None for a repeated frame
+    objects: EmittedObjects | None  # None for a repeated or dropped frame
     is_deferred: bool = False  # `FrameProcessor.detect_deferred_frame` must follow
 
     def build_message(self, timing: SlotTiming | None) -> FrameDetected:
@@ -63,6 +63,7 @@ class FrameProcessor:
         self._training_times_s: list[float] = []
         self.training_frames: list[TrainingFrame] = []
         self._previous_pixels: CameraImage | None = None
+        self._latest: ProcessedFrame | None = None
         self._timestamp_s = -math.inf
         self._problems = ProblemLog(_logger)
 
@@ -84,14 +85,16 @@ class FrameProcessor:
             self.detector.load_model(self._models.popleft()[1])
         self._timestamp_s = max(frame.timestamp_s, self._timestamp_s)
         verdict = self._judge_frame(frame)
-        observation = self._observe_frame(frame, verdict)
         self._keep_training_frame(frame)
+        model = self.detector.model
+        if verdict is Verdict.DROP and self._latest is not None and self._latest.model is model:
+            return ProcessedFrame(frame, slot_number, model, self._latest.candidates, self._latest.boxes, None)
+        observation = self._observe_frame(frame, verdict)
         objects = None if frame.is_repeated else self.detector.draw_objects(observation)
         boxes = compute_local_boxes(observation.candidates)
-        model = self.detector.model
-        return ProcessedFrame(
-            frame, slot_number, model, observation.candidates, boxes, objects, verdict is Verdict.DEFER
-        )
+        is_deferred = verdict is Verdict.DEFER
+        self._latest = ProcessedFrame(frame, slot_number, model, observation.candidates, boxes, objects, is_deferred)
+        return self._latest
 
     def detect_deferred_frame(self, processed: ProcessedFrame) -> ProcessedFrame:
         """Return the latest frame with the network's boxes in place of the shifted ones."""
@@ -113,7 +116,7 @@ class FrameProcessor:
                 remaining_s=frame.captured_at_s + self.max_delay_s - time.monotonic(),
                 is_keyframe=frame.is_keyframe,
             )
-        if selector and verdict is Verdict.SKIP_OVERLOADED:
+        if selector and verdict in (Verdict.SKIP_OVERLOADED, Verdict.DROP):
             if selector.name == "large":
                 self._pacer.forgive_debt()  # it was the large network's
                 verdict = Verdict.DETECT

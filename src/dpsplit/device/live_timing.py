@@ -33,6 +33,8 @@ _MIN_LATE_COUNT = 24
 _LATE_WINDOW_COUNT = 150
 _MIN_RECENT_LATE_COUNT = 4
 _RECENT_COUNT = 30
+# Both counts are this many times as high on an overloaded board, which loses a few frames after each keyframe anyway.
+_OVERLOADED_LATE_FACTOR = 2
 _MIN_SLOW_COUNT = 60  # successive frames, after which a camera is reported as late
 _UPDATE_INTERVAL_COUNT = 4
 
@@ -67,6 +69,7 @@ class LiveTiming:
         self.max_wait_s = REPLY_TIMEOUT_S  # with a longer wait, over a twentieth of the replies would be late
         self._wait_s = 0.0
         self.is_late = False  # the wait is too long for the deadline
+        self.is_overloaded = False  # the owner sets it
         self._slow_count = 0
 
     @property
@@ -125,10 +128,11 @@ class LiveTiming:
         recent_delays_s = delays_s[-_RECENT_COUNT:]
         timely_delays_s = sorted(delays_s)
         del timely_delays_s[bisect.bisect(timely_delays_s, max_wait_s) :]
+        factor = _OVERLOADED_LATE_FACTOR if self.is_overloaded else 1
         self.is_late = not timely_delays_s or (
-            len(delays_s) - len(timely_delays_s) >= _MIN_LATE_COUNT
-            and sum(each > max_wait_s for each in recent_delays_s) >= _MIN_RECENT_LATE_COUNT
-            and sum(each > max_wait_s for each in delays_s[-_LATE_WINDOW_COUNT:]) >= _MIN_LATE_COUNT
+            len(delays_s) - len(timely_delays_s) >= factor * _MIN_LATE_COUNT
+            and sum(each > max_wait_s for each in recent_delays_s) >= factor * _MIN_RECENT_LATE_COUNT
+            and sum(each > max_wait_s for each in delays_s[-_LATE_WINDOW_COUNT:]) >= factor * _MIN_LATE_COUNT
         )
         if self.is_late:
             self._wait_s = sorted(recent_delays_s)[-_UNCOVERED_COUNT - 1 :][0] + _MARGIN_S
