@@ -37,12 +37,14 @@ from dpsplit.transport.runtime import Runtime
 
 # The upload's rate, in multiples of the rate at which the segment's releases were created.
 _MAX_SPEED = 32.0
+_FIRST_SPEED = 8.0  # about 130 kbit/s at 15 frames/s
 _MIN_SPEED = 2.0
-_SPEED_INCREASE_FACTOR = 1.25
+_SPEED_INCREASE_FACTOR = 1.5
 _MIN_BYTE_RATE = 8000
 # An upload that lengthens the live releases' round trip by this much has filled a queue, so the speed is halved.
+# Above the first speed, that upload is also abandoned.
 _MAX_ROUND_TRIP_INCREASE_S = 0.02
-_ROUND_TRIP_POLL_INTERVAL_S = 0.25
+_ROUND_TRIP_POLL_INTERVAL_S = 0.1
 # A permit that took longer would misdate the releases by up to that time.
 _MAX_PERMIT_DURATION_S = 3.0
 _PROCESSING_TIMEOUT_S = 20.0
@@ -82,7 +84,7 @@ class ReplayLink:
         self._has_segments = asyncio.Event()
         self._segments = self._log.segments  # to which `_accepted` belongs; the log replaces them when it discards
         self._accepted: list[_AcceptedSegment] = []
-        self._speed = _MAX_SPEED
+        self._speed = _FIRST_SPEED
         self._min_approval_serial = runtime.fleet.min_approval_serial
         runtime.fleet.add_listener(self._follow_statement)
 
@@ -121,6 +123,7 @@ class ReplayLink:
     async def _upload_gaps(self) -> NoReturn:
         while True:
             await self._has_segments.wait()
+            self._speed = _FIRST_SPEED
             delays_s = generate_backoff_delays(first_delay_s=_FIRST_RETRY_DELAY_S, max_delay_s=_MAX_RETRY_DELAY_S)
             while self._log.queued_count:
                 edge = await self._wait_for_invitation()
@@ -240,6 +243,9 @@ class ReplayLink:
                     raise UnavailableError("the queue was discarded during an upload")
                 await asyncio.wait([call], timeout=_ROUND_TRIP_POLL_INTERVAL_S)
                 has_delayed_releases |= primary is None or primary.round_trip_s > max_round_trip_s
+                if has_delayed_releases and self._speed > _FIRST_SPEED and not call.done():
+                    self._speed = max(self._speed / 2, _FIRST_SPEED)
+                    raise UnavailableError(f"an upload at {byte_rate} bytes/s has delayed the live releases")
         finally:
             call.cancel()
         speed = self._speed / 2 if has_delayed_releases else self._speed * _SPEED_INCREASE_FACTOR
