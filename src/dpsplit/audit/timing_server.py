@@ -125,7 +125,9 @@ class TimingServer:
         await _start_role(stack, runtime, handlers)
         udp_sockets = list(map(stack.enter_context, bind_sockets(LOOPBACK_HOST, edge.port, socket.SOCK_DGRAM)))
         server = DatagramServer(runtime.credentials, self._answer_call, prometheus_client.CollectorRegistry())
-        stack.callback(asyncio.create_task(server.serve_sockets(udp_sockets)).cancel)
+        task = asyncio.create_task(server.serve_sockets(udp_sockets))
+        stack.push_async_callback(asyncio.wait, [task])  # it must end before its sockets close
+        stack.callback(task.cancel)
 
     async def _open_incarnation(self, caller: Identity, request: object) -> budget_messages.OpenIncarnationResponse:
         return budget_messages.OpenIncarnationResponse(is_opened=True, incarnation=1, latest_version=1)

@@ -18,6 +18,7 @@ from msgspec import structs
 from dpsplit.common.errors import DpsplitError, InvalidInputError, UnavailableError
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.endpoints import Endpoint
+from dpsplit.device.board import get_suspended_s
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.device.release_log import SEAL_INTERVAL_S
 from dpsplit.device.state_machine import DeviceStateMachine
@@ -62,7 +63,8 @@ class _AcceptedSegment(NamedTuple):
 
 
 def _get_boot_time_s() -> float:
-    return time.clock_gettime(time.CLOCK_BOOTTIME)
+    """Return the time on the clock of `DeviceStateMachine.log_release`."""
+    return time.monotonic() + round(get_suspended_s())
 
 
 class ReplayLink:

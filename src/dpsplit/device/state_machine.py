@@ -303,8 +303,11 @@ class DeviceStateMachine(FlatObject):
             self._actions.append(StatusObserved(statuses, sequence))
 
     def log_release(self, slot: PendingSlot, due: SlotDue, size_bytes: int) -> Any:
-        """Return the array for the payload of a charged slot. The log's clock runs while the board is suspended."""
-        time_s = due.captured_at_s + self.budget.suspended_s
+        """Return the array for the payload of a charged slot. The log's clock runs while the board is suspended.
+
+        That time counts in whole seconds, since the error of its measurement depends on the board's load.
+        """
+        time_s = due.captured_at_s + round(self.budget.suspended_s)
         return self.log.add_release(slot, size_bytes, time_s, self.sessions.primary is not None)
 
     def charge_slot(self, slot: PendingSlot, due: SlotDue) -> Reason | None:
