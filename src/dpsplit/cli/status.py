@@ -25,18 +25,24 @@ _TIMELINESS_COLUMNS = ("Edge", "On time", "Local because of", "Round trip ms", "
 
 
 def get_status(runtime: MonitorRuntime, configuration_path: ConfigurationOption = Path()) -> Result:
-    """Print servers, districts, budgets and rounds. Fail if a server cannot serve or a district is late."""
+    """Print servers, districts, budgets and rounds. Fail for a failed server, a late district or a silent fleet."""
     import asyncio
 
     from dpsplit.configuration.deployment import get_deployment_directory
-    from dpsplit.monitoring.status import StatusPoller
+    from dpsplit.monitoring.status import StatusPoller, find_camera_outage
     from dpsplit.pki.expiry import list_expiry_warnings
+    from dpsplit.protocol.identity import Role
 
     async def sample_status() -> dict[str, Any]:
         poller = StatusPoller(runtime)
         await poller.sample_edges()
         await asyncio.sleep(_SAMPLE_INTERVAL_S)
-        return await poller.poll_servers(summary_timeout_s=None)
+        status = await poller.poll_servers(summary_timeout_s=None)
+        status["cameras_error"] = None
+        if status["is_healthy"] and runtime.fleet.get_endpoints(Role.FEED):
+            status["cameras_error"] = await find_camera_outage(runtime)
+            status["is_healthy"] = not status["cameras_error"]
+        return status
 
     status = run_calls(runtime, sample_status())
     warnings = list_expiry_warnings(runtime, get_deployment_directory(configuration_path))
@@ -74,6 +80,8 @@ def _format_status(status: dict[str, Any]) -> Iterator[str]:
             yield f"Idle at {row['edge']}, {reason}: {count:,} ({examples})"
         if row["replaced_worker_count"]:
             yield f"Workers that {row['edge']} has replaced since its start: {row['replaced_worker_count']:,}"
+    if status["cameras_error"]:
+        yield f"Most cameras are silent: {status['cameras_error']}"
     for warning in [*status["warnings"], *(status["rounds"]["warnings"] if status["rounds"] else ())]:
         yield f"Warning: {warning}"
     if status["budgets_error"]:

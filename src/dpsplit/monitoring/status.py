@@ -11,10 +11,12 @@ import msgspec
 
 from dpsplit.clients.device_list import fetch_fleet_summary
 from dpsplit.clients.edge_list import merge_edges
+from dpsplit.clients.feed_client import call_feed_service
 from dpsplit.common.errors import DpsplitError
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.monitoring.server_states import Observation, describe_servers
 from dpsplit.protocol.account_messages import FleetSummary
+from dpsplit.protocol.control_room_messages import LIST_CAMERAS, CamerasRequest
 from dpsplit.protocol.edge_messages import GET_EDGE_STATUS, LIST_EDGES, EdgeStatus
 from dpsplit.protocol.health_messages import GET_HEALTH, HEALTH_CHECK_TIMEOUT_S
 from dpsplit.protocol.identity import Role
@@ -40,6 +42,7 @@ _SAMPLE_TIMEOUT_S = 2.0
 _SUMMARY_INTERVAL_S = 30
 _MIN_LINK_UPTIME_S = 5  # of an edge, after which the feed services have found it
 _WARNING_QUOTA_FRACTION = 0.6
+_MIN_SILENT_COUNT = 2  # the failure of a deployment's only camera is that camera's alert
 _DISTRICT_FIELDS = (
     "session_count",
     "idle_session_count",
@@ -194,6 +197,23 @@ class StatusPoller:
                 f"{EXPIRY_WARNING_DAYS} days, among them {', '.join(summary.expiring_device_ids)}"
             )
         return warnings
+
+
+async def find_camera_outage(runtime: Runtime) -> str | None:
+    """Return a description if most cameras that should be running have no session.
+
+    Parked, revoked and never seen cameras are left out, and so are those whose `silent` alert is acknowledged.
+    """
+    request = CamerasRequest(search="state:silent", has_alert=True, limit=0)
+    response = await call_feed_service(runtime, LIST_CAMERAS, request)
+    silent_count = response.match_count
+    connected_count = response.state_counts["offloading"] + response.state_counts["idle"]
+    if silent_count < _MIN_SILENT_COUNT or silent_count <= connected_count:
+        return None
+    return (
+        f"{silent_count:,} of {silent_count + connected_count:,} have no session with an edge; "
+        "`dpsplit devices --alerts --search state:silent` lists them"
+    )
 
 
 def _add_link_problems(observations: Sequence[Observation]) -> list[Observation]:
