@@ -1,6 +1,6 @@
 # Review of the replay, groups and chunked revocations
 
-A reviewer (a model) who wrote none of the code read the changes since 3b655f57 against the privacy proof, the promises
+A reviewer (a model) who wrote none of the code read the changes from 3b655f57 to cab14d49 against the privacy proof, the promises
 and the design's invariants. Each fault below has a test that failed before its fix.
 
 ## Faults
@@ -13,7 +13,8 @@ and the design's invariants. Each fault below has a test that failed before its 
 | **A segment kept leaving after a stop, a pause or a withdrawal.** A discard did not end the upload in flight, which can take 20 s. | Cancelling the call was not enough: all 60,000 bytes of a cancelled paced request arrived, because a close flushes the buffers. | The link cancels the call within 0.25 s, and the client resets a paced connection (`tests/transport/test_paced_calls.py`). |
 
 The first fault was outside the replay's own files. The replay made a time public that had been private, since a slot
-without a session used to have no release.
+without a session used to have no release. The review missed a second channel of this kind, which 1e07ba5f closed: each
+logged time included the error of measuring the board's suspension, and that depends on its load.
 
 ## Checked, without a fault
 
@@ -44,6 +45,7 @@ without a session used to have no release.
 | Certificates | Two years | Six years, for operators and servers too |
 | The statement's spread | A server asked every accountant. | It asks three. A device pauses up to 0.1 s per edge before it asks another server than its own. |
 | Lists of devices | Read for each request | Up to 25 s old per 40,000 accounts, from 20,000 on. The privacy report still reads the store. |
+| A single core's share of detections | The test expected every frame at 35 ms of network and 20 ms of shifting. | That case is gone. At 30 and 18 ms it expects 57%, and at 50 and 20 ms the least share. |
 | Precomputed devices' timeouts | As long as a real camera's | Longer by their process's lag, for calls, retransmissions and rounds. A server that is slow while the simulator lags gets fewer retries than from real cameras. No frame's deadline moves. |
 | Precomputed devices' starts | 64 at a time per process | At most 200 a second per process, and 4 a second at first, but without waiting for servers |
 
