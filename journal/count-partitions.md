@@ -85,3 +85,51 @@ One run on 32 idle cores, with 240 edges and eight partitions, stored 4,077,825 
 
 The next step is one call per edge and host, which carries reports and liveness for all of that host's partitions, and one pass of NumPy per commit in
 place of one per report. Then measure with the edges on other machines.
+
+## Fewer calls per pair, and one pass per commit
+
+A fleet of 160 edges and 32 services has 5,120 pairs. By the code's intervals, each pair made 7 to 9 calls a second: 2 to 4 polls, 4 liveness reports while any camera was watched, and a health check. The least is one call per report.
+
+| Option | Verdict |
+| --- | --- |
+| One call per edge and feed host, through a relay | The relay must wait for its partitions, a slow one delays the others, and its death needs a second path. It would save each edge about 0.04 cores more, by the profile below. Not built. |
+| Liveness within the poll | One call per pair, but a backlog would delay the cameras' states. Not built. |
+| **Remove the calls that carry nothing** | About 2.6 calls a second. Chosen. |
+
+- An edge announces an optional report at each half second, so every second poll was empty. With over 16 edges, the edge now holds that poll until its next report.
+- A query polled every edge, so that no count falls after a change of replica. Polling the peers proves the same. So with over 16 edges, all on schedule, a query asks only its peers.
+- A peer that had stored one report first made the service poll all edges. It now polls that report's edge first.
+- A watch made every edge's liveness urgent. Now only frames, or a new watch, do.
+- An edge that supplies its reports gets a health check only every `edges / 40` seconds. Its problems therefore show up to 4 s later at 160 edges.
+- A commit joins its reports, so claims, records, moves and flags take one pass.
+
+These were not measured apart. With 25,000 cameras and 160 edges on three saturated cores, a service went from 0.63 to 0.54 cores, which was less than we expected. An edge with 4,000 cameras and 16 services spends 0.024 cores of interpreter time on them, and 0.07 on building its reports.
+
+400,000 cameras, 240 edges and eight partitions, alternating on one machine of 32 cores, three runs each. The new commit also has that day's other changes, among them cheaper passes over the alerts. Every count was right.
+
+| | Before (7993e28a's parent) | After (34ff307f) |
+| --- | --- | --- |
+| Cores of the services | 8.7, 8.4, 8.5 | 7.5, 7.3, 7.3 |
+| Published crossings/s, of 70,000 | 62,700 to 64,300: falling behind | 78,200 to 78,400: catching up |
+| A crossing, at the median | 6.5, 4.2, 4.6 s | 3.1, 3.0, 3.0 s |
+| At p99 | 11.6, 7.9, 8.5 s | 7.4, 6.8, 7.1 s |
+| Queries, at p99 | 2.4 to 2.8 s | 0.7 to 0.8 s |
+| The slowest of five changed lines | 3.1, 3.0, 2.6 s | 2.0, 3.1, 2.6 s |
+
+**Both goals of 2 s are still missed.** The runs were too short: their 20 s began 16 s after the services' start, and the rate shows that they were reading its backlog. So the steady delay is unknown. The synthetic edges again took 17.6 cores, at a load average of 33 to 38. The next measurement should wait until the backlog is gone, with the edges on other machines.
+
+A service's profile is now flat. At 40,000 cameras and 24,400 crossings/s it takes 0.43 cores. Of its interpreter time, 22% stores reports, 16% applies liveness, 9% decodes messages and 9% answers queries. The two largest lines are lookups in tables of all cameras, so arrays indexed by a camera's number would be the next step. The full fleet's services cost more, and 12% of their samples at 400,000 cameras were the simulator's canary scan.
+
+## A faster rebuild, which answers meanwhile
+
+We had thought that a checksum of the compressed row needed a new format. It does not: zlib ignores bytes after its stream, so a row now ends with a CRC-32, and a row without one is verified as before.
+
+A snapshot now sends closed hours newest first, each followed by its coverage. A query is answered once every peer confirms that it has no more of those hours, and has no backlog. Putting only two hours into the snapshot would also answer for the present sooner. We did not, because the loss of the peer would then lose hours that the edges still have.
+
+| 40,000 cameras, single runs on three shared cores | Before, without load | The CRC, at 7,000 crossings/s | And answers meanwhile |
+| --- | --- | --- | --- |
+| The snapshot, per hour | 1.8 s | 1.2 s | 1.2 s |
+| The first answer | 41 s | 28 s | 8.3 s |
+| Backup of 24 hours, without load | 58 s | 18 s | 17 s |
+
+Hours older than the snapshot took 1.3 s each under that load, or 2.4 s with the start spread over eight. The open hour is still refused until the snapshot ends, and the peer answers for it. A host of several partitions was not measured.

@@ -84,6 +84,20 @@ The same benchmark at c6966f36, three runs on eight cores of a 32-core AMD EPYC 
 
 Bold times miss their aim. The API met all three aims in every run. The command missed a district's month in every run, and a camera's year in the first, which was the service's first query of counts. For both, its median was 0.7 to 0.8 s above the API's. Deriving an hour took 27.7 s, and the service ended with 893 MB resident.
 
+### A second attempt at the district's month
+
+Of 17 core-seconds, the scan of sums took 9, that of extremes 2.7, that of the cameras' series 1.9, the open hour 2.2, and the plan 0.3, which is serial. In an isolated scan of 5.5 s, the footers took 0.5, the join 0.6, and decoding the 24 columns nearly all the rest.
+
+| Encoding of six days | Scan, s | MB a day |
+| --- | --- | --- |
+| Zstandard | 1.39, 1.48 | 69 |
+| **LZ4** | 1.07, 1.08 | 77 |
+| LZ4, Parquet version 1 | 1.11, 1.00 | 83 |
+| Plain values, LZ4 | 1.16, 1.17 | 96 |
+| Plain values, Zstandard | 1.57, 1.54 | 51 |
+
+With LZ4, and with a day's shards planned once (0.31 to 0.16 s), the service took 12.5 to 16.6 core-seconds in place of 16.2 to 21.4. The command took 6.9 to 9.8 s in place of 8.0 to 10.7, on three shared cores, and not in alternation. That would be about 2.8 to 3.1 s on the quiet eight cores, **where it was not measured again.** A filter through a cast to an `ENUM` of the selected cameras did not end within ten minutes.
+
 ## What stands in the way
 
 - **DuckDB decodes about 4.5 ns per value, selected or not.** The main scan took 5.2 core-seconds for the fleet and 4.9 for a seventh of it, and 3 to 8 in all 15 combinations of order, encoding and row group. A district's cameras are in every row group. So a district costs about as much as the fleet, some 100 times its limit, and only more cores shorten it.

@@ -1,10 +1,13 @@
 """Vehicles' counts by map cell: the join, and the command, the API and the page that give it."""
 
+import asyncio
 import csv
 import json
+import urllib.parse
 
 import aiohttp
 import numpy as np
+import pandas as pd
 import pytest
 from playwright.async_api import expect
 
@@ -162,6 +165,9 @@ async def test_the_command_the_api_and_the_page_give_the_same_cells_and_the_time
             features = (await fetch_document("cells.geojson"))["features"]
             assert [item["geometry"] for item in features] == [item["geometry"] for item in document["features"]]
             assert summarize_cyclists(await fetch_document("cells")) == summarize_cyclists(rows)
+            address = f"{url}v1/cells.csv?{urllib.parse.urlencode(period)}"
+            frame = await asyncio.to_thread(pd.read_csv, address, storage_options=dict(session.headers))
+            assert frame.groupby(frame["cell"].isna())["count"].sum().to_dict() == {False: 28, True: 12}
             parts = await fetch_document("cells", group_by="route", interval="2m", cell_size=100_000)
             assert [(row["route"], row["start"][11:16], bool(row["cell"]), row["count"]) for row in parts[::2]] == [
                 ("2", "23:58", False, 7),
