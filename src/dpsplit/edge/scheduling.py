@@ -93,8 +93,10 @@ def _take_release(arrays: SchedulerArrays, slot: int, now_s: float) -> None:
 
 
 @compile_inline
-def _is_late(entry: Record, wait_s: float, now_s: float) -> bool:
-    return bool(now_s + wait_s + CHUNK_DURATION_S > entry.deadline_s)
+def _is_late(entry: Record, wait_s: float, limits: Limits, now_s: float) -> bool:
+    """A saturated worker allows for this pass and the next, at its measured speed, so that a refusal is timely too."""
+    margin_s = 2 * limits.max_chunk_size * limits.frame_duration_s if limits.is_saturated else CHUNK_DURATION_S
+    return bool(now_s + wait_s + margin_s > entry.deadline_s)
 
 
 @compile_inline
@@ -133,7 +135,7 @@ def _take_timely_releases(arrays: SchedulerArrays, limits: Limits, max_chunk_siz
                 continue
             session = arrays.sessions[entry.session_id]
             wait_s = timely_count * limits.frame_duration_s
-            is_late = _is_late(entry, wait_s, now_s)
+            is_late = _is_late(entry, wait_s, limits, now_s)
             is_in_backlog = entry.backlog_pass == pass_number
             if not is_second_visit:
                 is_new = entry.sequence > session.last_sequence  # the head runs no retry and no reordered release
