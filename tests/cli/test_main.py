@@ -1,4 +1,6 @@
 import importlib.metadata
+import subprocess
+import sys
 
 import pytest
 
@@ -47,3 +49,9 @@ def test_help_has_no_markup_escapes():
 )
 def test_a_directory_is_refused_as_an_output_file(arguments, tmp_path):
     assert "is a directory" in run_command(*arguments, ".", expected_status=2, cwd=tmp_path).stderr
+
+
+def test_the_list_of_commands_imports_no_numba():
+    """That import adds over a second to every command."""
+    program = "import sys, dpsplit.cli.main; sys.exit('numba' in sys.modules)"
+    assert subprocess.run([sys.executable, "-c", program], check=False).returncode == 0

@@ -10,7 +10,6 @@ from dpsplit.cli.output import JsonOption, build_progress_printer, print_json, p
 from dpsplit.cli.source_options import FaceSizesOption
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.common.version import get_software_version
-from dpsplit.device.network_pacer import MAX_STRIDE
 from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
 
@@ -110,7 +109,7 @@ def audit_model(
     appearance_count: Annotated[int, typer.Option(min=1, help="Appearances per scenario, video or door.")] = 3,
     stride: Annotated[
         int,
-        typer.Option(min=1, max=MAX_STRIDE, help="Run the network on one frame in this many, as a slow board does."),
+        typer.Option(min=1, help="Run the network on one frame in this many, as a slow board does."),
     ] = 1,
     training_count: Annotated[int, typer.Option(min=16, help="Appearances on which an attack is trained.")] = 8000,
     trial_count: Annotated[int, typer.Option(min=1, help="Appearances on which a trained attack is scored.")] = 2000,
@@ -124,6 +123,10 @@ def audit_model(
     as_json: JsonOption = False,
 ) -> None:
     """Attack faces and plates over 10 s appearances, at the most that the token bucket allows."""
+    from dpsplit.device.network_pacer import MAX_STRIDE  # which imports Numba, so no other command may wait for it
+
+    if stride > MAX_STRIDE:
+        raise InvalidInputError(f"--stride must be at most {MAX_STRIDE}, got {stride}")
     loaded_graphs, loaded_model = model_options.load_detector(model, graphs, network)
     if timing:
         from dpsplit.audit.timing import TimingSettings, run_timing_audit
