@@ -96,7 +96,7 @@ Of 17 core-seconds, the scan of sums took 9, that of extremes 2.7, that of the c
 | Plain values, LZ4 | 1.16, 1.17 | 96 |
 | Plain values, Zstandard | 1.57, 1.54 | 51 |
 
-With LZ4, and with a day's shards planned once (0.31 to 0.16 s), the service took 12.5 to 16.6 core-seconds in place of 16.2 to 21.4. The command took 6.9 to 9.8 s in place of 8.0 to 10.7, on three shared cores, and not in alternation. That would be about 2.8 to 3.1 s on the quiet eight cores, **where it was not measured again.** A filter through a cast to an `ENUM` of the selected cameras did not end within ten minutes.
+With LZ4, and with a day's shards planned once (0.31 to 0.16 s), the service took 12.5 to 16.6 core-seconds in place of 16.2 to 21.4. A later series took 14.7 to 16.4. The command took 6.3 to 7.6 s, on three shared cores, and not in alternation. Its earlier 8.0 to 10.7 s may include an import of Numba by every command, which we found and removed afterwards. **Neither aim was measured again on the quiet eight cores.** A camera's year took 2.8 to 3.4 s on the three. A filter through a cast to an `ENUM` of the selected cameras did not end within ten minutes.
 
 ## What stands in the way
 
