@@ -10,7 +10,7 @@ A camera without a session released nothing, so a bus lost the counts of every t
 | --- | --- | --- |
 | The uplink | 9,000 payloads of 96 bytes: 0.86 MB | 1.6 MB, with a record of 35 bytes each and the warm-up |
 | The edge | One pass of the head per release | 1.37 passes. A segment of 410 releases took 21 ms on a loaded Xeon, 15 ms of it in the head. |
-| Time | 7 s at 1 Mbit/s | 29 to 35 s until the device has its confirmation. The pacing alone accounts for 26 s. |
+| Time | 7 s at 1 Mbit/s | 45 s until the device has its confirmation. The pacing accounts for 33 s of them. |
 
 A third of a fleet that returns from 5 minutes brings as much work as 137 s of all live traffic. With a third of the cores idle, that takes minutes, in any design.
 
@@ -70,6 +70,8 @@ The first real run also showed a camera that had not renewed 57 s after its retu
 | --- | --- | --- |
 | In a saturated run of 400,000 cameras, permits took 35% of the edges' control processes | Lateness made gaps, and a refusal cost as much as a permit. We had gated on the worker's state, and the control process was the bottleneck. | Replies carry an invitation, which a busy control process withdraws within 2 s. |
 | The checker found crossings stored 1.0 to 1.8 s late, at 1 and 2 frames/s | The live code dates a crossing at most 1 s before the newest release. | A replayed crossing takes its own release's time. |
+| On an uplink of 256 kbit/s, 73 live frames timed out during a replay of 2 minutes | The first upload ran at 32 times real time, and the speed fell only after it. | Uploads start at 8 times, and a faster one is abandoned when the round trip rises: 3 timeouts, and 35 s in place of 23. |
+| The checker found replayed times that differed from their slots' | A preemption between two clock reads looked like a suspension of the board. | The read is repeated, and the log rounds suspended time to seconds. |
 | 16 tests of the feed failed | Their reports had the epoch 0, which marked a replay. | The marker is negative. |
 
 ## Results
@@ -80,10 +82,11 @@ The machine was shared, at a load of 50 to 150 on 32 cores.
 | --- | --- | --- | --- |
 | `bridge`, 30 s, in its minute | 392 against 392 | 100% | 8 s |
 | `bridge`, 10 minutes | 4,406 against 4,512 (-2.3%) | 100% | 33 s |
+| The same, with the slow start | 4,459 against 4,446 (0.3%) | 100% | 45 s |
 | `pets` on 1 Mbit/s, 30 s | 154 against 156 | 100% | 14 s |
 | `pets` on 1 Mbit/s, 10 minutes | 1,698 against 1,725 (-1.6%) | 100% | 35 s |
 
-Two cameras differ by about 1% over 11 minutes from their noise alone. No frame timed out during these replays.
+Two cameras differ by about 1% over 11 minutes from their noise alone. No frame timed out during these replays. All but the third row are from before the slow start.
 
 | Simulation on three cores | Result |
 | --- | --- |
