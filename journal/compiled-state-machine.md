@@ -71,6 +71,23 @@ At 4a062037, on 32 EPYC threads, it met every goal but L2: a version took 40 s t
 
 The versions were harmless, and the estimate was noisy. The simulated approver now has the default. The limit for the small network is then 0.83, so the default has little margin too.
 
+At b257273c, three runs had no violation, skipped 1 to 31 of 1,875,000 frames, and had a D5 of 99.92% to 99.94%. Two met every goal, with 13 and 15 s for L2. In the third the approver refused one version, whose reason we did not keep, and L2 was 42 s. L2 counts a refused version although no device may load it.
+
 **With 2,500 full devices** the same scenario cannot run on that machine. Their frames took 4.9 ms each, which is 61 threads at 5 frames/s, and 59% were skipped. That run had 19 violations, whose conditions we did not keep. A run with its load on four cores had two, both of P2: a preemption between the two clock reads of `get_suspended_s` looked like a suspension, and misdated a logged release. The function now repeats such a read.
 
 ## What stands in the way
+
+`steady.toml` ran once on each commit, on 32 AMD EPYC virtual cores. The last run has only the first 60 s, so it ends before the first new version, and it flatters the change.
+
+| Commit | Duration | On time | Skipped | Sessions opened | Edges' p99 | Microseconds per frame: device, edge |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1a166c4c, before | 100 s | 45% | 52% | 59,700 | 46 to 62 ms | 178, not kept |
+| 4a062037, with edges and devices at one priority | 150 s | 55% in the worst district | 4.5% | 8,789 | 53 to 60 ms | 72, 56 |
+| b257273c | 60 s | 97.5%, and 97.4% in the worst district | 1.4% | 1,723 | 12 to 21 ms | 64, 39 |
+
+At 4a062037 the edges waited for 15.6 cores and ran on 9.4, so they refused frames from the first second on. The third commit also has changes to the edges' capacity estimate.
+
+- **The host has too little CPU for 99.9%.** In the last run it was 89% busy: 13.8 cores for precomputed devices, 8.3 for edges, 3.1 for 15 full devices and about 3 for the rest. The device processes waited for another 15. From the 17th to the 21st second, when most first grants are renewed, 84 to 86% were on time, and 25 of the 60 seconds had 99.9%.
+- **A frame takes 43 to 64 microseconds, against a goal of 40.** A faster frame needs fewer objects per frame in the product's state machine, and fewer than five history records of 64 bytes.
+- **Calls are interpreted.** With a profiler, a renewal takes about 2.7 ms of a device's process, and a start 17 ms, against a goal of 12. The TLS context and handshake have a quarter of the start. A new version for 15,000 cameras within 6 s would need more cores than the host has left.
+- **A link with a delay, a stall or a rate limit** still sends through the interpreter's channel, so a scenario with such faults gets more processes.
