@@ -87,7 +87,7 @@ At b257273c, three runs had no violation, skipped 1 to 31 of 1,875,000 frames, a
 
 At 4a062037 the edges waited for 15.6 cores and ran on 9.4, so they refused frames from the first second on. The third commit also has changes to the edges' capacity estimate.
 
-- **The host has too little CPU for 99.9%.** In the last run it was 89% busy: 13.8 cores for precomputed devices, 8.3 for edges, 3.1 for 15 full devices and about 3 for the rest. The device processes waited for another 15. From the 17th to the 21st second, when most first grants are renewed, 84 to 86% were on time, and 25 of the 60 seconds had 99.9%.
+- **The host has too little CPU for 99.9%.** In the last run it was 89% busy: 13.8 cores for precomputed devices, 8.3 for edges, 3.1 for 15 full devices and about 3 for the rest. The device processes waited for another 15. From the 17th to the 21st second, when most first grants are renewed, 84 to 86% were on time, and 24 of the 60 seconds had 99.9%.
 - **A frame takes 43 to 64 microseconds, against a goal of 40.** A faster frame needs fewer objects per frame in the product's state machine, and fewer than five history records of 64 bytes.
 - **Calls are interpreted.** With a profiler, a renewal takes about 2.7 ms of a device's process, and a start 17 ms, against a goal of 12. The TLS context and handshake have a quarter of the start. A new version for 15,000 cameras within 6 s would need more cores than the host has left.
 - **A link with a delay, a stall or a rate limit** still sends through the interpreter's channel, so a scenario with such faults gets more processes.
