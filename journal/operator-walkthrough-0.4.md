@@ -64,3 +64,7 @@ Two cameras with `late_frames` were paused, while their stream kept stalling. Th
 | Groups | `groups remove --version` exits 2 after a trial with `--label`. `compare` has no rates in the setting's minute. |
 | On call | For the stalling stream, the board's log named no setting in 50 s. "Does not answer" is printed as `get_health on ... failed`. |
 | Counts | Step 1 did not name the labels that step 2 uses. With `--total`, a day has 172,800 s, which step 4 did not explain. |
+
+## A test that failed by chance
+
+`test_comparison_sums_each_cohort_since_the_setting` failed in four of six parallel runs. It stopped its edges once the crossings had arrived, and in the failed runs their observed time had not, so no rate existed. It now waits for the rate, with the same assertions, and passed 12 of 12 such runs.

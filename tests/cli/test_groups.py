@@ -58,7 +58,10 @@ async def test_comparison_sums_each_cohort_since_the_setting(room):
 
         async def fetch_crossings():
             cohorts = await compare_cohorts(room.monitor, {"version": ["a"], "others": ["b", "c"]}, set_at_s)
-            return [[item for item in cohort.counts if item.kind == "line" and item.count] for cohort in cohorts]
+            # An edge reports a crossing before its observed time. `rate_per_hour` is None until both have arrived.
+            return [
+                [item for item in cohort.counts if item.kind == "line" and item.rate_per_hour] for cohort in cohorts
+            ]
 
         rows = await poll_until(
             fetch_crossings, lambda rows: [[item.count for item in items] for items in rows] == [[1], [2]]
