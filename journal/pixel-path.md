@@ -129,6 +129,8 @@ On an idle EPYC with 32 busy cores, alternating, a905d724 took 4.36, 4.35 and 4.
 
 ## A tenth of a core behind 60 ms
 
+[A later attempt](tenth-of-a-core.md) replaced this pacer.
+
 **The limit.** A quota of 1 ms in 10 stretches each millisecond to ten. The deadline leaves 85 ms, so 8.5 ms of CPU time from a frame's first byte to its result, including the previous frame's reply. A keyframe of this stream takes about 7.5 ms to decode on the Xeon, by the difference of the mean and the median. So one frame in 30 is late whatever we do, and with it the two or three that queue behind it. **99% is out of reach with this stream.** A frame without the network still costs 5.4 ms of the 6.7.
 
 The benchmark's stop signals woke every thread of the device, and charged it for that. It now occupies the core with a real-time process instead. These are the offloaded shares in three runs of 25 s on the EPYC.

@@ -120,4 +120,4 @@ then has only 0.27 to 0.38, so the relative limit would refuse the small one eac
 
 **The penalty.** In a replay of the unseen cameras, after the weights were fixed, the first training's result has 0.55 and 0.39, and the packaged weights have 0.50 and 0.34. On `stroller` it is 0.55 against 0.37. Its
 real separation is twice the large network's, so it cannot ship. A repainted head is a far larger change than another head, and invariance to it removes the best evidence of a near person.
-Pairs of two photographed heads are untried. The loss was also still falling after 2 million examples of 180,000 distinct ones. The large network was not trained again.
+[Pairs of two photographed heads](pasted-heads.md) were tried later. The loss was also still falling after 2 million examples of 180,000 distinct ones. The large network was not trained again.

@@ -87,7 +87,22 @@ The tutorial ran from a fresh clone behind a relay of 90 ms, for 120 s, on cores
 
 ## Latency
 
-Commit b4023729 against 2e39289c, alternately, with the prototype's measurement. `docs/cameras.md` has the table. Behind 90 ms the released commit had no frame on time in any of its 30 runs, at medians of 167 to 338 ms.
+Commit b4023729 against 2e39289c, alternately, with the prototype's measurement. The table gives the lowest share on time in three runs of 28 s on a lightly loaded EPYC, and the range of their medians. Behind 90 ms the released commit had no frame on time in any of its 30 runs, at medians of 167 to 338 ms.
+
+| Camera | Round trip of 60 ms | 90 ms | 110 ms |
+| --- | --- | --- | --- |
+| H.264, 5 frames/s | 100%, 96 ms | 100%, 117 to 118 ms | 99.3%, 137 to 138 ms |
+| H.264, 10 frames/s | 100%, 95 to 99 ms | 99.6%, 115 to 118 ms | 100%, 136 to 138 ms |
+| H.264, 15 frames/s | 100%, 96 to 98 ms | 100%, 115 to 116 ms | 100%, 135 to 136 ms |
+| H.264, 15 of 25 frames/s | 100%, 95 to 96 ms | 99.8%, 114 to 118 ms | 99.5%, 135 to 137 ms |
+| H.264, 15 of 30 frames/s | 100%, 96 to 98 ms | 99.3%, 116 to 122 ms | 99.8%, 136 to 142 ms |
+| H.265, 5 frames/s | 100%, 96 to 98 ms | 100%, 116 to 118 ms | 100%, 136 to 138 ms |
+| H.265, 15 frames/s | 100%, 96 to 99 ms | 99.8%, 113 to 115 ms | 99.8%, 133 to 134 ms |
+| H.265, 15 of 30 frames/s | 100%, 98 to 99 ms | 99.3%, 116 to 119 ms | 99.8%, 136 to 141 ms |
+| H.264, 15 frames/s, without real-time priority | 100%, 101 to 105 ms | 100%, 117 to 121 ms | 98.8%, 140 to 141 ms |
+| H.264, 15 frames/s, one frame in 30 is 80 ms late | 96.7%, 108 to 113 ms | 95.7%, 139 to 144 ms | 93.1%, 131 to 133 ms |
+
+One of these runs' 33,762 results came later than 150 ms: a local one, at 151 ms, without real-time priority. Apart from the last row, 0.1% of the frames missed their slot. A busy machine has less margin: there, 86 to 93% were on time behind 110 ms.
 
 At 15 frames/s the median beside 90 and 110 ms is 24.8 to 26.0 ms in H.264, and 22.6 to 24.5 ms in H.265. The runs before these changes had 25 to 32 ms. The limit is 11.
 
