@@ -95,6 +95,8 @@ Two cameras differ by about 1% over 11 minutes from their noise alone. No frame 
 | The same with 1,200, which saturate the cores | The others are 97.0% on time, with dips before and during the replay. 87% is observed 100 s after the return. |
 | 36 of 60 cameras return from 100 s, an edge is killed during their replay, and another loses its replies | 99.6% observed, and no violation |
 
+`dpsplit audit --timing` found 0 bits/s in its 13 cases, with a detection limit of 0.3, and both controls leaked. Its server cuts no link, so it does not measure an upload's packets.
+
 ## What stands in the way
 
 - **A short gap in a hard scene.** With the final code, gaps of 30 s lose 9% of their own crossings on `bridge` and `shopfront`, which is 2.7 s, and at most 1.3% on the other four videos. The first segment and the new session both start without a prior, like any takeover. The device could carry the prior from its last edge.
