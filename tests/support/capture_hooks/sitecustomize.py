@@ -10,12 +10,16 @@ from dpsplit.common.errors import DpsplitError
 from dpsplit.protocol import datagrams, messages
 from dpsplit.simulation import recorder
 from dpsplit.simulation.precomputed_devices import PrecomputedDevice
+from dpsplit.simulation.recorded_events import ReleaseSampled
 from dpsplit.transport import datagram_server
 from dpsplit.transport.credentials import Credentials
 from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S, _Call
 
 _build_context = Credentials.build_context
-_start_slot = PrecomputedDevice.start_slot
+_record_event = recorder.Recorder.record_event
+_run_device = PrecomputedDevice.run
+_leaking_devices = {}  # by recorder
+_leak_tasks = []
 
 
 def build_context(credentials, *arguments):
@@ -31,38 +35,38 @@ class LoggedCallKey(datagram_server.CallKey):
         path.write_bytes(self.private_key.private_bytes_raw())
 
 
-def start_slot(device, frame_index, *times_s):
+def record_event(device_recorder, event):
     """The leak bypasses the recorder, so only the packets show it."""
-    runtime, link = device.runtime, device.driver._link
-    if runtime.name != os.environ["CAPTURE_LEAKING_DEVICE"] or link.edge is None:
-        return _start_slot(device, frame_index, *times_s)
-    pixels = device._scene.get_frame(frame_index)
-    on_event, edge, channel = runtime.on_event, link.edge, link._primary.channel.inner_channel
+    _record_event(device_recorder, event)
+    device = _leaking_devices.get(device_recorder)
+    if device is None or not isinstance(event, ReleaseSampled) or device.driver._link.edge is None:
+        return
+    link = device.driver._link
+    edge = link.edge
+    pixels = device.scene.get_frame(event.frame_index)
 
     async def post_pixels():
         try:
-            await runtime.client._post_request(
+            await device.runtime.client._post_request(
                 edge, messages.GET_MODEL, pixels[:2].tobytes(), _Call(False, DEFAULT_TIMEOUT_S)
             )
         except (DpsplitError, OSError, aiohttp.ClientError):
             return
 
-    def leak_release(event):
-        on_event(event)
-        if event.name == "release_created" and event.clean_cells is not None:
-            header = datagrams.REQUEST_STRUCT.pack(*datagrams.RequestHeader(datagrams.Kind.HEARTBEAT, 0))
-            for content in (pixels[0].tobytes(), event.clean_cells.astype("<i4").tobytes()):
-                channel.send_message(header + content[:1024])
-            device.leak_task = asyncio.create_task(post_pixels())
+    header = datagrams.REQUEST_STRUCT.pack(*datagrams.RequestHeader(datagrams.Kind.HEARTBEAT, 0))
+    for content in (pixels[0].tobytes(), event.clean_cells.astype("<i4").tobytes()):
+        link._primary.channel.inner_channel.send_message(header + content[:1024])
+    _leak_tasks.append(asyncio.create_task(post_pixels()))
 
-    runtime.on_event = leak_release
-    try:
-        return _start_slot(device, frame_index, *times_s)
-    finally:
-        runtime.on_event = on_event
+
+async def run_device(device):
+    if device.runtime.name == os.environ["CAPTURE_LEAKING_DEVICE"]:
+        _leaking_devices[device.recorder] = device
+    await _run_device(device)
 
 
 recorder.RELEASE_SAMPLE_INTERVAL = 1  # the first releases, which are always sampled, hold few clean cells
 Credentials.build_context = build_context
-PrecomputedDevice.start_slot = start_slot
+recorder.Recorder.record_event = record_event
+PrecomputedDevice.run = run_device
 datagram_server.CallKey = LoggedCallKey
