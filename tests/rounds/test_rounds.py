@@ -229,8 +229,9 @@ async def read_trainable_vectors(cluster):
     ]
 
 
-async def test_step_that_raises_the_loss_is_reduced_to_zero(tmp_path, monkeypatch):
-    async with run_round_cluster(tmp_path, monkeypatch, step_size=1e5) as cluster:
+@pytest.mark.parametrize("step_size", [1e5, 1e8])  # the second always exceeds the weights' range
+async def test_step_that_raises_the_loss_is_reduced_to_zero(tmp_path, monkeypatch, step_size):
+    async with run_round_cluster(tmp_path, monkeypatch, step_size=step_size) as cluster:
         monkeypatch.setattr(model_builder, "VALIDATION_CLIP_COUNT", 16)
         device_ids = await cluster.connect_devices(200)
         await cluster.fill_round(1, device_ids, np.ones((await cluster.wait_for_round(1)).value_count))

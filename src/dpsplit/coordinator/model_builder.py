@@ -23,6 +23,7 @@ from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS, UpdateMechanism
 VALIDATION_CLIP_COUNT = 8
 ANCHOR_CLIP_COUNT, ANCHOR_CLIPS_PER_ROUND = 32, 4
 _MAX_CACHED_LOSS_COUNT = 8
+_MAX_COEFFICIENT = float(np.finfo(np.float16).max)  # a model stores no infinite weight
 
 
 class TrainedModel(NamedTuple):
@@ -103,7 +104,8 @@ class ModelBuilder:
         )
 
         def build_candidate(fraction: float) -> Model:
-            return parent.replace_trainable_vector(coefficients + fraction * step)
+            vector = np.clip(coefficients + fraction * step, -_MAX_COEFFICIENT, _MAX_COEFFICIENT)
+            return parent.replace_trainable_vector(vector)
 
         step_fraction = choose_step_fraction(
             lambda fraction: self._compute_cached_loss(build_candidate(fraction)),

@@ -145,7 +145,8 @@ class ReportBuilder:
     def _add_row(
         self, key: _StreamKey, series: int, first_sequence: int, item: Crossing | ObjectEvent, flags: Sequence[str]
     ) -> None:
-        time_ms = min(max(round(1000 * item.time_s) - 60_000 * item.minute, -_MAX_TIME_MS), _MAX_TIME_MS)
+        minute = key[-1]  # within its limits, unlike `item.minute`
+        time_ms = min(max(round(1000 * item.time_s) - 60_000 * minute, -_MAX_TIME_MS), _MAX_TIME_MS)
         self._crossings.setdefault(key, []).append((series, first_sequence, item.sequence, time_ms, item.track_id))
         for flag in flags:
             _add_flag(self._deferred_records.setdefault(key, {}), flag, 1 << min(max(time_ms // 1000, 0), 59))
