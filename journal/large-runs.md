@@ -65,3 +65,71 @@ The replay had been built that hour, and it broke the rule that lateness adds no
 ## The large runs
 
 **The question.** With those faults corrected, do 120,000 cameras at 15 frames/s meet their goals under the hard traffic, and do 400,000 at 5 frames/s? Both send about 2 million frames/s, which at 135 microseconds per simulated frame and 85 on an edge's host, tunnels included, needs about 1,000 cores.
+
+Both ran on the same 154 shared AMD EPYC virtual machines with 1,008 cores: 424 for 80 edges, 496 for 62 hosts of cameras, 48 for 32 feed services, 18 for the store, 16 for the accountants and 6 for the coordinators. Together they cost 535 core-hours. Each is one run, and no machine can run an older commit at this size, so neither isolates a change. **Both missed their goals.**
+
+| | `hard_traffic.toml`, at ea79ddce | `national_fleet.toml`, at ad62cef3 |
+| --- | --- | --- |
+| Cameras, and frames/s each | 120,000 at 15 | 400,000 at 5 |
+| On time before the first fault; the goal is 99% | 92.1% | 90.1% |
+| On time "outside faults", which includes a restart's tail after 10 s: all; the worst district | 82.1%; 78.8% | 72.6%; 69.0% |
+| Violations | None | 13 of F2 |
+| Rounds committed | 2; the third fell into the outage | 2 |
+| Crossings/s; refused queries | 58,000; 26 | 46,000; 49 |
+| Servers' microseconds per answered frame: edges; feed; the others | 64; 13; 4 | 74; 18; 6 |
+| Their sum, over that of [40,000 at 15 frames/s](time-table-4.md); the goal is 1.3 | 1.31 | 1.57, at a third of the frames per camera |
+| `dpsplit status`, three calls; the goal is 5 s | | 6.9, 4.9 and 4.6 s |
+
+The 13 violations were replayed crossings of the run's first 1.4 s. A replay may date a crossing up to 3 s early, a simulation's clock starts at 0, and the report counted such a time from minute -1 while it stored minute 0. That is corrected and has a test, but the run was not repeated.
+
+| One frame, in ms: median, 90%, slowest 1% | 120,000 | 400,000 | Limit |
+| --- | --- | --- | --- |
+| From the capture to the release | 26, 26.5, 26.5 | 26.5, 26.5, 26.5 | 11 |
+| On the network, in both directions | 53, 87.5, 235 | 54.5, 94.5, 280 | 42 |
+| On the edge | 3.5, 6.5, 26.5 | 3.5, 7.5, 38.5 | 0.02 |
+| **Capture to result**, which a local result ends at 146 | **79, 114, 146** | **80, 120, 146** | **53** |
+
+| Phase: half of the cameras, 90%, the last | 120,000 | 400,000 |
+| --- | --- | --- |
+| First session, from the first device's start | 17, 23, 34 s | Not measured: 45 hosts joined four minutes late |
+| First on-time frame, from the first capture | 0.2, 0.2, 8.5 s | 0.3, 0.8, 44 s |
+| Upload, in a round of 120 s | 67, 90, 104 s | 61, 95, 120 s |
+| New version in use, from its commit | 27 s, 60 s, not within the run | 59 s; the restart and the end came before 90% |
+
+| Cores, 120,000; 400,000 | Computing | Tunnels and other kernel work | Withheld by the hypervisor | On disk | Idle |
+| --- | --- | --- | --- | --- | --- |
+| Edges, 424 | 92; 111, of which 46 in control processes | 74; 82 | 55; 61 | 0.2 | 197; 165 |
+| Device hosts, 496 | 161; 209 | 63; 64 | 68; 62 | 0.4 | 199; 159 |
+| Feed, 48 | 19; 26 | 2; 3 | 6; 4 | 0.3 | 21; 14 |
+| Store and accountants, 34 | 5; 9 | 2; 2 | 5; 6 | 0.3 | 21; 16 |
+
+### The hard traffic
+
+The fleet never had 98%, so no recovery reached that goal. These are the times until it had its earlier 90 to 93% again.
+
+| Fault | Result | At 3 frames/s, before the corrections |
+| --- | --- | --- |
+| An edge in a crash loop | 95% of its cameras left within 0.8 s, and none was there at the next two crashes. | About 2,100 were there at each. |
+| An edge with 100 ms more delay | 95% had left after 11.6 s. | 13.5 s |
+| One copy of the counts is wiped | No count was lost, and the frames showed no effect that we could separate. | |
+| 20 of 80 edges fail, and 8,000 cameras power on | One second at 84%. 95% had moved after 1.7 s, and 99% had a standby after 8 s. | 1.8 s |
+| A new version | 3 to 4 points lower for 20 s | 20 to 25 points |
+| A third returns after 45 s, with its queues | 6 s | 55 s |
+| Everything restarts | The first grant came 30 s after the servers' start, and the fleet was back after 46 s. | 56 s |
+| Sessions at offered edges | 89,000 | 550,000 |
+
+`crowds_in_phase.toml` was not run at this size, for want of budget, and the restart was by SIGKILL, which keeps the page cache.
+
+### Why the last ones were last
+
+- **Starved hosts of cameras.** In one sample of the 120,000, 46 of the 62 hosts had at least 98% on time, and ten had 47 to 88%. Those ten were losing 13 to 56% of their cores to the hypervisor. The longest waits, of over 60 s in both runs, were on one or two such hosts. A real camera has its own CPU, but we exclude no host.
+- **Starved hosts of edges.** In that sample, nine of the 80 were losing over 40%. They shed load, and their cameras' timeouts are the likely reason that good hosts had 99% and not 99.9%.
+
+### What stands in the way
+
+1. **The hosts.** The hypervisor withheld 13% on average, and half of some machines. The frames' CPU time is not the limit: 39 to 46% of the edges' cores were idle.
+2. **A restart of 400,000 cameras took over 80 s,** against a goal of 60: 49% were on time when the run ended. We had given the 16 accountants only 16 virtual cores, on two hosts that also ran their tunnels. One lost 40% of its cores, and the other was 95% busy. About 250,000 cameras got a session in 83 s, which is 3,000 a second, where [eight quiet cores](large-control-plane.md) open 10,300. One host's cameras logged seven timeouts each. We had no profile of that minute, so we do not know how much went to calls whose callers had left.
+3. **A store whose three members all stop** needs 27 s at 120,000 accounts and 65 s at 400,000, since it opens etcd four times to compare disks. No camera can start meanwhile.
+4. **An edge's control process is one thread,** and takes about 115 microseconds per camera and second at any frame rate. That is 0.57 cores for 5,000 cameras, so an edge ends at about 7,000, however many workers it has.
+5. **Every feed service talks to every edge.** With 80 edges, the feed took twice as much per frame for 120,000 cameras as for 40,000. One call per edge and feed host is not built.
+6. **62 enrolments at once overloaded the store,** and 45 of them failed; repeating them succeeded. The simulator now lets twelve hosts enrol at a time, which no large run has used yet.
