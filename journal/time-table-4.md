@@ -37,3 +37,17 @@ Of the 13.1 million frames that were not on time, 6.9 million timed out, 4.8 mil
 - **The edges lost twice as much to the hypervisor,** and two hosts over half of their cores at one time. 47,000 of the 77,000 sessions were opened at edges that offered capacity. [A stall lowered a worker's capacity](large-runs.md#a-second-look) in this commit; the correction came after it.
 - **Of the 20 longest waits,** 19 were on the two slowest device hosts. So a starved simulator can account for the third table's L5, but that run has no record to confirm it.
 - **A frame cost more:** 49.5 microseconds on an edge, against 39, and 62 on a precomputed device, against 48. This run cannot tell the code's share from the hosts'. The next section does.
+
+## The code, or the hosts?
+
+We ran the third table's source (3b655f57) and the present one (8e99dbae) alternately on one quiet machine of 32 AMD EPYC cores, three times each: 6,000 precomputed cameras at 15 frames/s for 45 s, on four edges, without faults.
+
+| | 3b655f57 | 8e99dbae |
+| --- | --- | --- |
+| Frames on time, of 4,050,000 | All, in each run | All, in each run |
+| An edge's microseconds per frame | 30.5, 28.9, 30.2 | 31.1, 30.1, 28.7 |
+| An edge's p99, in ms | 11.5, 8.5, 8.5 | 10.5, 10.5, 10.5 |
+| A precomputed device's microseconds per frame | 35.3, 31.2, 32.7 | **51.7, 47.6, 45.1** |
+| Sessions opened | 550, 415, 467 | 1, 0, 0 |
+
+So a healthy edge costs what it did, and **the simulated device costs 46% more.** We did not bisect that between [the compiled state machine](compiled-state-machine.md) and the replay's queue. It leaves a starved host of cameras less room, and may be a part of the lower share above. This load saturates neither commit, and has no replays, so it does not compare them on a starved edge.
