@@ -262,3 +262,17 @@ def test_constant_payloads_are_a_violation(script, assert_violation, monkeypatch
     monkeypatch.setattr(release, "sample_cells", lambda *_: np.arange(40))
     record_frames(script, frame_count=70)
     assert_violation("P4", "payloads equal")
+
+
+@pytest.mark.parametrize("has_session", [True, False])
+def test_release_of_a_missed_slot_may_stay_unsent_only_without_a_session(script, has_session):
+    with script.record_history():
+        device = start_device(script)
+        device.process_frames(range(3))
+        if not has_session:
+            device.network.record_closed_channel(device.channel.channel_id)
+        frame = device.capture_frame(3)
+        device._create_release(frame, device._choose_cost(frame, None), None)
+        device.deliver_result(frame, reason=Reason.DEVICE_OVERLOADED)
+    details = check_history(script.directory).summary.violations.get("P5", [])
+    assert any("withheld from an open session" in detail for detail in details) == has_session

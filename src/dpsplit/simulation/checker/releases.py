@@ -22,7 +22,7 @@ from dpsplit.simulation.checker.device_history import (
     join_records,
 )
 from dpsplit.simulation.history_frames import compute_body_digest
-from dpsplit.simulation.recorded_events import ReleaseSampled, ScoresSampled
+from dpsplit.simulation.recorded_events import ChannelClosed, ReleaseSampled, ScoresSampled
 
 # An event loop's timers count whole milliseconds of a coarse clock.
 _TIMER_RESOLUTION_S = 0.003
@@ -94,6 +94,10 @@ def _check_schedule(run: ProcessRun) -> None:
     has_new_session = session_times_s.searchsorted(results["time_s"]) > session_times_s.searchsorted(releases["time_s"])
     may_stay_unsent = run.has_reason(results, Reason.EDGE_UNREACHABLE, Reason.OFFLOADING_STOPPED)
     may_stay_unsent |= has_new_session | (results["kind"] == 0)
+    # A frame that has missed its slot gets that reason, also if its release waits for a replay.
+    closed_times_s = np.array([time_s for time_s, _ in run.events.list_events(ChannelClosed)])
+    has_session = session_times_s.searchsorted(releases["time_s"]) > closed_times_s.searchsorted(releases["time_s"])
+    may_stay_unsent |= run.has_reason(results, Reason.DEVICE_OVERLOADED) & ~has_session
     is_timely = np.where(first_sent["kind"] > 0, offsets_s >= RELEASE_WAIT_S - _TIMER_RESOLUTION_S, may_stay_unsent)
     detail = "the release of frame {} left before the fixed offset, or was withheld from an open session"
     run.check_items("P5", frame_indexes, is_timely, detail)
