@@ -60,4 +60,4 @@ logged time included the error of measuring the board's suspension, and that dep
 
 ## A false alarm of P5
 
-A run of 2,500 full devices saturated one machine's cores and its 125 GB, so the kernel killed three servers. The checker reported two releases as withheld from an open session. That camera had no session for 35 s, and released into its replay queue. The two frames had missed their slots, so their reason was `device_overloaded`, and the checker had taken the reason `edge_unreachable` as its only sign of a missing session. It now also accepts the first reason, but only while the history has no open session. A test requires the violation with a session, and the same history then had no violation.
+A run of 2,500 full devices saturated one machine's cores and its 125 GB, so the kernel killed three servers. The checker reported two releases as withheld from an open session. That camera had no session for 35 s, and released into its replay queue. The two frames had missed their slots, so their reason was `device_overloaded`, and the checker had taken the reason `edge_unreachable` as its only sign of a missing session. It now also accepts the first reason, but only while the history has no open session. A test requires the violation with a session, and the same history then had no violation. An independent reader found that our first version counted a channel twice if it was closed twice, which would have hidden a real violation; the test now has that case.

@@ -269,8 +269,11 @@ def test_release_of_a_missed_slot_may_stay_unsent_only_without_a_session(script,
     with script.record_history():
         device = start_device(script)
         device.process_frames(range(3))
-        if not has_session:
-            device.network.record_closed_channel(device.channel.channel_id)
+        first_channel_id = device.channel.channel_id
+        if has_session:
+            device.connect_edge("edge-1")
+        for _ in range(2):
+            device.network.record_closed_channel(first_channel_id)
         frame = device.capture_frame(3)
         device._create_release(frame, device._choose_cost(frame, None), None)
         device.deliver_result(frame, reason=Reason.DEVICE_OVERLOADED)

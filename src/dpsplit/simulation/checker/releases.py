@@ -95,7 +95,8 @@ def _check_schedule(run: ProcessRun) -> None:
     may_stay_unsent = run.has_reason(results, Reason.EDGE_UNREACHABLE, Reason.OFFLOADING_STOPPED)
     may_stay_unsent |= has_new_session | (results["kind"] == 0)
     # A frame that has missed its slot gets that reason, also if its release waits for a replay.
-    closed_times_s = np.array([time_s for time_s, _ in run.events.list_events(ChannelClosed)])
+    closed_at_s = {event.channel_id: time_s for time_s, event in run.events.list_events(ChannelClosed)}
+    closed_times_s = np.sort([*closed_at_s.values()])  # a channel can be closed twice
     has_session = session_times_s.searchsorted(releases["time_s"]) > closed_times_s.searchsorted(releases["time_s"])
     may_stay_unsent |= run.has_reason(results, Reason.DEVICE_OVERLOADED) & ~has_session
     is_timely = np.where(first_sent["kind"] > 0, offsets_s >= RELEASE_WAIT_S - _TIMER_RESOLUTION_S, may_stay_unsent)
