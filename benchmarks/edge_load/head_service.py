@@ -1,8 +1,15 @@
 """The product's head without its transport and its feed, for the competing servers."""
 
 from dpsplit.detector.model import load_packaged_model
-from dpsplit.edge.sessions import MAX_SESSION_COUNT
-from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, ReplyHeader, RequestHeader, Status
+from dpsplit.protocol.datagrams import (
+    MAX_SESSION_COUNT,
+    REPLY_STRUCT,
+    REQUEST_STRUCT,
+    Kind,
+    ReplyHeader,
+    RequestHeader,
+    Status,
+)
 from dpsplit.tracking.head import Head, compile_head
 
 from edge_load.workload import REORDERED_KIND, reset_session, run_head

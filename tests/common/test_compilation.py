@@ -41,3 +41,8 @@ def test_function_runs_without_a_writable_directory(tmp_path):
     with mock.patch.object(_CacheLocator, "ensure_cache_path", side_effect=OSError(errno.EROFS, "read-only")):
         assert compile_increment()(1) == 2
     assert not list(tmp_path.rglob("*.nbc"))
+
+
+def test_pattern_without_files_is_refused():
+    with pytest.raises(ValueError, match="matches no file"):
+        build_cached_compiler(["common/absent.py"])

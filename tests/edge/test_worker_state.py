@@ -1,9 +1,9 @@
 import pytest
 
 from dpsplit.edge.move_planner import Placement
-from dpsplit.edge.sessions import MAX_SESSION_COUNT
 from dpsplit.edge.worker_messages import WorkerReport
 from dpsplit.edge.worker_state import WorkerState
+from dpsplit.protocol.datagrams import MAX_SESSION_COUNT
 from dpsplit.protocol.messages import OpenSessionRequest
 from tests.support.camera_description import CAMERA
 

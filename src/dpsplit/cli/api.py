@@ -22,7 +22,7 @@ def create_token(
 ) -> Result:
     """Print a new secret token that reads counts, cameras and labels. It is shown only this once."""
     from dpsplit.administration import api_tokens
-    from dpsplit.pki.enrollment import check_name
+    from dpsplit.protocol.identity import check_name
 
     check_name(name)
     secret, record = run_with_client(

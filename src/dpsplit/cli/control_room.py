@@ -209,8 +209,8 @@ def acknowledge_alerts(
 ) -> Result:
     """Acknowledge the current alerts of cameras. An alert returns when its cause occurs again."""
     from dpsplit.clients.feed_client import call_feed_service
-    from dpsplit.pki.enrollment import check_name
     from dpsplit.protocol.control_room_messages import CHANGE_CAMERAS, ChangeRequest
+    from dpsplit.protocol.identity import check_name
 
     request = ChangeRequest(acknowledged_device_ids=list(map(check_name, device_ids)), reason=reason)
     changed_ids = run_calls(runtime, call_feed_service(runtime, CHANGE_CAMERAS, request))
@@ -240,8 +240,8 @@ def export_layouts(runtime: MonitorRuntime, device_ids: DevicesArgument = None, 
     """Print the lines and zones of the named cameras, or of all, as JSON."""
     from dpsplit.clients.feed_client import call_feed_service
     from dpsplit.monitoring.cameras import format_layout_file
-    from dpsplit.pki.enrollment import check_name
     from dpsplit.protocol.control_room_messages import GET_LAYOUTS, LayoutsRequest
+    from dpsplit.protocol.identity import check_name
 
     request = LayoutsRequest(list(map(check_name, device_ids)) if device_ids else None)
     layouts = run_calls(runtime, call_feed_service(runtime, GET_LAYOUTS, request))

@@ -297,9 +297,9 @@ def create_operator(
     reason: ReasonOption = "",
 ) -> Result:
     """With the authority alone: create an operator on this machine, after every other is lost or revoked."""
-    from dpsplit.pki.enrollment import check_name, log_certificates
+    from dpsplit.pki.enrollment import log_certificates
     from dpsplit.pki.revocation import revoke_credentials
-    from dpsplit.protocol.identity import Role, read_identity
+    from dpsplit.protocol.identity import Role, check_name, read_identity
 
     directory = configuration.get_credentials_directory(Role.OPERATOR, check_name(name))
     identity = read_identity(authority.issue_credentials(directory, Role.OPERATOR, name))

@@ -57,7 +57,12 @@ def build_cached_compiler(source_patterns: Sequence[str], **options: Any) -> Cal
     Numba's cache notices changes only in a function's own file, so its name includes a digest of `source_patterns`:
     the files of its callees and constants, relative to the `dpsplit` package.
     """
-    paths = [path for pattern in source_patterns for path in sorted(_PACKAGE_DIRECTORY.glob(pattern))]
+    paths: list[Path] = []
+    for pattern in source_patterns:
+        matching_paths = sorted(_PACKAGE_DIRECTORY.glob(pattern))
+        if not matching_paths:  # a renamed file would otherwise leave outdated machine code in use
+            raise ValueError(f"the source pattern {pattern!r} matches no file in {_PACKAGE_DIRECTORY}")
+        paths += matching_paths
     digest = hashlib.sha256(b"".join(path.read_bytes() for path in paths)).hexdigest()[:12]
 
     def compile_function(function: _Function) -> _Function:

@@ -15,10 +15,10 @@ from dpsplit.edge import batch_cipher, batch_socket
 from dpsplit.edge.batch_cipher import NONCE_BYTES
 from dpsplit.edge.batch_socket import ROUTE_DTYPE, BatchSocket, SocketArrays
 from dpsplit.edge.compilation import compile_inline, copy_items
-from dpsplit.edge.sessions import MAX_SESSION_COUNT
 from dpsplit.protocol.datagrams import (
     EDGE_COUNTER_BIT,
     ENVELOPE_DTYPE,
+    MAX_SESSION_COUNT,
     NONCE_PREFIX,
     PROTOCOL_VERSION,
     REPLAY_WINDOW_SIZE,

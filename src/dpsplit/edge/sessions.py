@@ -6,10 +6,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.edge.worker_messages import AddSession, SetAdvertisement, SetGroupStates
-from dpsplit.protocol.datagrams import NO_EDGE_KEY, STANDBY_HEARTBEAT_INTERVAL_S, EdgeState
+from dpsplit.protocol.datagrams import MAX_SESSION_COUNT, NO_EDGE_KEY, STANDBY_HEARTBEAT_INTERVAL_S, EdgeState
 from dpsplit.protocol.timeliness import OUTCOME_COUNT
 
-MAX_SESSION_COUNT = 2**14
 # Per session and second. A device at 60 frames/s that retries every release stays below the limit.
 MAX_REQUEST_RATE = 200
 _SESSION_TIMEOUT_S, _STANDBY_TIMEOUT_S = 5.0, 5 * STANDBY_HEARTBEAT_INTERVAL_S

@@ -7,9 +7,9 @@ import time
 from dpsplit.common.errors import UnavailableError
 from dpsplit.edge.load import MAX_TARGET_UTILIZATION
 from dpsplit.edge.move_planner import Placement
-from dpsplit.edge.sessions import MAX_SESSION_COUNT
 from dpsplit.edge.worker_client import WorkerClient
 from dpsplit.edge.worker_messages import CollectReport, WorkerReport
+from dpsplit.protocol.datagrams import MAX_SESSION_COUNT
 from dpsplit.protocol.messages import OpenSessionRequest
 
 # A worker that has stalled for this long gets no new session, and nothing waits for it.

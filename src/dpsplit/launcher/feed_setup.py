@@ -12,8 +12,7 @@ from dpsplit.configuration.deployment import append_table, get_configuration_fil
 from dpsplit.configuration.endpoints import LOOPBACK_HOST, FeedServiceEndpoint, get_partition, is_valid_host
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
-from dpsplit.pki.enrollment import check_name
-from dpsplit.protocol.identity import Role
+from dpsplit.protocol.identity import Role, check_name
 from dpsplit.protocol.partitions import (
     ALL_CAMERAS,
     Partition,

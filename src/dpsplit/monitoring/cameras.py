@@ -13,7 +13,6 @@ from dpsplit.clients.device_list import fetch_device_records
 from dpsplit.clients.feed_client import call_feed_service, group_services, map_partitions
 from dpsplit.common.errors import ConflictError, InvalidInputError
 from dpsplit.common.files import read_bounded_file
-from dpsplit.pki.enrollment import check_name
 from dpsplit.protocol.camera_layout import CameraLayout, Line, Zone, normalize_layout
 from dpsplit.protocol.control_room_messages import (
     CHANGE_CAMERAS,
@@ -24,6 +23,7 @@ from dpsplit.protocol.control_room_messages import (
     ChangeRequest,
     LayoutsRequest,
 )
+from dpsplit.protocol.identity import check_name
 from dpsplit.protocol.partitions import Partition
 from dpsplit.transport.runtime import Runtime
 

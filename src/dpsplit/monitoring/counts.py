@@ -17,7 +17,6 @@ from msgspec import Struct, structs
 from dpsplit.clients.feed_client import query_counts, query_services
 from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.configuration.endpoints import Endpoint
-from dpsplit.pki.enrollment import check_name
 from dpsplit.protocol.control_room_messages import (
     DEFAULT_SERIES_KINDS,
     MAX_INTERVAL_COUNT,
@@ -26,6 +25,7 @@ from dpsplit.protocol.control_room_messages import (
     CountsRequest,
     CountsResponse,
 )
+from dpsplit.protocol.identity import check_name
 from dpsplit.transport.runtime import Runtime
 
 _DAY_MINUTES = 1440

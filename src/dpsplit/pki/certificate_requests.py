@@ -27,9 +27,8 @@ from dpsplit.common.files import (
 from dpsplit.common.parallel import map_in_batches
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.pki.authority import Authority, encode_tls_key, generate_tls_key, get_step, read_tls_key
-from dpsplit.pki.enrollment import check_name
 from dpsplit.protocol.fleet_statement import is_certified, is_signed_by_authority
-from dpsplit.protocol.identity import Identity, Role, build_subject, read_identity
+from dpsplit.protocol.identity import Identity, Role, build_subject, check_name, read_identity
 from dpsplit.protocol.signatures import Trust
 from dpsplit.transport import credentials
 

@@ -16,8 +16,8 @@ from dpsplit.accountant.budget_options import FEATURE_RHO_MESSAGE, BudgetOptions
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import read_bounded_file
 from dpsplit.common.spreadsheets import escape_cell, find_header, read_rows, unescape_cell
-from dpsplit.pki.enrollment import check_name
 from dpsplit.protocol import labels
+from dpsplit.protocol.identity import check_name
 from dpsplit.protocol.labels import DEVICE_KEY, Labels
 
 MAX_FILE_BYTES = 64 * 2**20

@@ -1,6 +1,5 @@
 """Enrolment of devices on the operator's own machine, and the log of other roles' certificates."""
 
-import re
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
@@ -12,17 +11,9 @@ from dpsplit.common.files import write_files_atomically
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.pki.authority import Authority
 from dpsplit.pki.authority_checks import check_authority
-from dpsplit.protocol.identity import NAME_PATTERN, Identity, Role, read_identity
+from dpsplit.protocol.identity import Identity, Role, check_name, read_identity
 from dpsplit.transport.credentials import TRUST_FILE_NAME, Credentials
 from dpsplit.transport.runtime import Runtime
-
-
-def check_name(name: str) -> str:
-    if not re.match(NAME_PATTERN, name):
-        raise InvalidInputError(
-            f"a name has 1 to 63 ASCII letters, digits, '_', '.' or '-' and starts with a letter or digit, got {name!r}"
-        )
-    return name
 
 
 def build_default_plan(configuration: Configuration) -> BudgetPlan:

@@ -13,8 +13,7 @@ from dpsplit.configuration.deployment import Configuration
 from dpsplit.configuration.rounds import parse_public_keys
 from dpsplit.pki.authority import Authority, encode_tls_key, generate_tls_key
 from dpsplit.pki.authority_checks import check_authority
-from dpsplit.pki.enrollment import check_name
-from dpsplit.protocol.identity import Role, read_identity
+from dpsplit.protocol.identity import Role, check_name, read_identity
 from dpsplit.store.sqlite_backend import DATABASE_FILE_NAME, create_database
 from dpsplit.transport.credentials import KEY_FILE_NAME, ROLE_KEY_FILE_NAME
 

@@ -3,6 +3,7 @@
 import enum
 import hashlib
 import math
+import re
 from collections.abc import Container
 from dataclasses import dataclass, field
 
@@ -10,6 +11,8 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from cryptography.x509.oid import NameOID
+
+from dpsplit.common.errors import InvalidInputError
 
 NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z"
 
@@ -76,3 +79,11 @@ def read_identity(certificate: x509.Certificate | x509.CertificateSigningRequest
     return Identity(
         role, attributes[NameOID.USER_ID], key_digest, is_unmarked and role is not Role.DEVICE, expires_at_s
     )
+
+
+def check_name(name: str) -> str:
+    if not re.match(NAME_PATTERN, name):
+        raise InvalidInputError(
+            f"a name has 1 to 63 ASCII letters, digits, '_', '.' or '-' and starts with a letter or digit, got {name!r}"
+        )
+    return name
