@@ -36,9 +36,10 @@ from dpsplit.common.errors import UnavailableError
 from dpsplit.common.files import write_files_atomically
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.detector.view import CameraView
-from dpsplit.device import account_link, transitions
-from dpsplit.device.budget import Budget
+from dpsplit.device import transitions
 from dpsplit.device.frames import Camera
+from dpsplit.device.link import account_link
+from dpsplit.device.link.budget import Budget
 from dpsplit.launcher.initialization import OPERATOR_NAME, initialize_deployment
 from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.launcher.roles import raise_open_file_limit

@@ -16,13 +16,13 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from dpsplit.camera.picture import PictureBuilder
 from dpsplit.common.parallel import map_in_processes
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView
 from dpsplit.device.priority import LINK_PRIORITY
+from dpsplit.device.source.picture import PictureBuilder
 from dpsplit.launcher.device_runtime import open_device_runtime
 from dpsplit.privacy.emission import encode_objects
 from dpsplit.protocol.datagrams import DEADLINE_MS

@@ -10,7 +10,8 @@ import json
 import time
 
 from dpsplit.detector.model import load_packaged_model
-from dpsplit.device import state_machine, transitions
+from dpsplit.device import transitions
+from dpsplit.device.link import state_machine
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.privacy.release import create_release

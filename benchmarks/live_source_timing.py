@@ -14,7 +14,7 @@ import time
 import urllib.parse
 from pathlib import Path
 
-from dpsplit.camera.video import parse_source, read_frames
+from dpsplit.device.source.video import parse_source, read_frames
 
 import numpy as np
 from tests.support.video import RtspServer, write_test_pattern

@@ -5,7 +5,6 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
-from dpsplit.camera.picture import PictureBuilder
 from dpsplit.common.parallel import map_in_processes
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.emission import Observation
@@ -16,6 +15,7 @@ from dpsplit.detector.overlap import compute_iou
 from dpsplit.detector.sampling import CameraImage, FittedImage, fit_image
 from dpsplit.detector.stillness import StillnessMonitor
 from dpsplit.detector.view import CameraView
+from dpsplit.device.source.picture import PictureBuilder
 from dpsplit.evaluation.footage import build_footage_view
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.scenes.clips import SceneSettings, render_clip

@@ -14,7 +14,7 @@ from dpsplit.aggregation.field import decode_elements
 from dpsplit.aggregation.masking import VerifiedRound, build_manifest, unmask_sum
 from dpsplit.aggregation_helper.server import MaskCache
 from dpsplit.coordinator.upload_table import UploadTable
-from dpsplit.device.uploads import build_upload
+from dpsplit.device.training.uploads import build_upload
 from dpsplit.edge.district_sum import DistrictSum
 from dpsplit.launcher.initialization import initialize_synthetic_deployment
 from dpsplit.launcher.local_configuration import build_local_table

@@ -14,7 +14,7 @@ from dpsplit.aggregation.round_state import CLOSE_EVENTS
 from dpsplit.common.events import Ready
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.coordinator.districts import OpenRound
-from dpsplit.device.uploads import build_upload
+from dpsplit.device.training.uploads import build_upload
 from dpsplit.edge.federation import EdgeFederation
 from dpsplit.launcher.roles import ServerProgram, run_server
 from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS

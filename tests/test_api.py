@@ -6,7 +6,7 @@ import psutil
 import pytest
 
 from dpsplit.api import Calibration, Detector, DpsplitError, InvalidInputError
-from dpsplit.device.camera_device import CameraDevice
+from dpsplit.device.camera.camera_device import CameraDevice
 
 CALIBRATION = Calibration(source_width=640, source_height=360)
 

@@ -12,8 +12,8 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 
 from dpsplit.device.device import RELEASE_WAIT_S
-from dpsplit.device.offload_queue import REPLY_TIMEOUT_S
-from dpsplit.device.overload_backoff import OverloadBackoff
+from dpsplit.device.link.offload_queue import REPLY_TIMEOUT_S
+from dpsplit.device.link.overload_backoff import OverloadBackoff
 from dpsplit.launcher.roles import run_until_terminated
 from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, ReplyHeader, RequestHeader, Status
 

@@ -18,9 +18,9 @@ import types
 
 from core_queue import CoreQueue
 
-from dpsplit.camera.rtsp import client
 from dpsplit.cli.main import main
-from dpsplit.device.camera_device import CameraDevice
+from dpsplit.device.camera.camera_device import CameraDevice
+from dpsplit.device.source.rtsp import client
 
 QUEUES = {count: CoreQueue(count) for count in (99, 2, 3)}
 camera_numbers = {}

@@ -11,12 +11,12 @@ from unittest import mock
 import numpy as np
 import typer
 
-from dpsplit.camera.calibration import Calibration, Mask, build_calibration
-from dpsplit.camera.face_sizes import interpolate_face_sizes, parse_face_sizes
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.frames import Letterbox
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import Model, build_model, load_packaged_model
+from dpsplit.device.source.calibration import Calibration, Mask, build_calibration
+from dpsplit.device.source.face_sizes import interpolate_face_sizes, parse_face_sizes
 from dpsplit.privacy import release
 from dpsplit.privacy.fixed_camera import PAYLOAD_LAYOUT, FixedCameraMechanism
 from dpsplit.privacy.guarantees import compute_appearance_cost, compute_limits

@@ -14,9 +14,9 @@ from dpsplit.detector.frames import Letterbox, get_planes
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import build_model, load_packaged_model
 from dpsplit.detector.view import CameraView
-from dpsplit.device.annotated_video import draw_result
+from dpsplit.device.camera.annotated_video import draw_result
+from dpsplit.device.camera.results import ResultFormat
 from dpsplit.device.frames import DetectionResult
-from dpsplit.device.results import ResultFormat
 
 generator, packaged_model = np.random.default_rng(0), load_packaged_model("balanced")
 result_format = ResultFormat("camera", Letterbox(640, 360), 0)

@@ -17,12 +17,12 @@ from measure_moving import render_plates
 from PIL import Image
 from trials import Trial, capture_run, decode_payload, paste_sprites, read_frames, resize_heads, summarize_trials
 
-from dpsplit.camera.calibration import build_calibration
-from dpsplit.camera.face_sizes import parse_face_sizes
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.frames import Letterbox, get_planes
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import Model, build_model, load_packaged_model
+from dpsplit.device.source.calibration import build_calibration
+from dpsplit.device.source.face_sizes import parse_face_sizes
 from dpsplit.privacy import encoder_limits, release
 from dpsplit.privacy.fixed_camera import PAYLOAD_LAYOUT
 from dpsplit.privacy.guarantees import compute_limits

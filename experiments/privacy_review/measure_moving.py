@@ -15,11 +15,11 @@ import typer
 from PIL import Image, ImageDraw, ImageFont
 from trials import Trial, capture_run, decode_payload, paste_sprites, read_frames, resize_heads, summarize_trials
 
-from dpsplit.camera.calibration import build_calibration
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.frames import Letterbox
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import PACKAGED_DIRECTORY, Model, build_model, load_model
+from dpsplit.device.source.calibration import build_calibration
 from dpsplit.privacy import release
 from dpsplit.privacy.payload import NOISE_SIGMA_STEPS
 

@@ -9,11 +9,11 @@ import typer
 from PIL import Image
 from trials import decode_payload, read_frames
 
-from dpsplit.camera.calibration import build_calibration
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.frames import Letterbox
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
+from dpsplit.device.source.calibration import build_calibration
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.payload import NOISE_SIGMA_STEPS
 from dpsplit.privacy.profiles import get_profile

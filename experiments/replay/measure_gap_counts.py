@@ -16,8 +16,8 @@ from msgspec import structs
 from replay import load_recordings
 
 from dpsplit.detector.model import load_packaged_model
-from dpsplit.device import release_log
-from dpsplit.device.pending_slot import PendingSlot
+from dpsplit.device.link import release_log
+from dpsplit.device.link.pending_slot import PendingSlot
 from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate, Releases, SegmentJob
 from dpsplit.edge.reporting.report_builder import ReportBuilder
 from dpsplit.edge.reporting.segment_tracker import SegmentTracker

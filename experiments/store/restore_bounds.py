@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from dpsplit.accountant import ledger
 from dpsplit.administration.account_restoration import AccountSnapshot, LostPeriod, restore_accounts
 from dpsplit.configuration.privacy import MAX_FPS, PrivacySettings
-from dpsplit.device.budget import Budget
+from dpsplit.device.link.budget import Budget
 from dpsplit.device.transitions import GrantReceived
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.privacy.spending import SpendingLimits

@@ -12,14 +12,14 @@ from typing import Any, Self, TypeVar
 
 import numpy as np
 
-from dpsplit.camera.calibration import Calibration, Mask, build_calibration, find_calibration, load_calibration
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.detector.frames import Letterbox, Pixels
 from dpsplit.detector.images import PlanarImage
-from dpsplit.device.camera_device import CameraDevice
+from dpsplit.device.camera.camera_device import CameraDevice
+from dpsplit.device.camera.link_connection import LinkConnection, run_with_link
+from dpsplit.device.camera.results import Box, FrameResult, ResultFormat, finalize_result
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
-from dpsplit.device.link_connection import LinkConnection, run_with_link
-from dpsplit.device.results import Box, FrameResult, ResultFormat, finalize_result
+from dpsplit.device.source.calibration import Calibration, Mask, build_calibration, find_calibration, load_calibration
 from dpsplit.launcher.device_runtime import open_device_runtime
 from dpsplit.privacy.profiles import ProfileName
 

@@ -10,7 +10,7 @@ import pytest
 
 from dpsplit.accountant.lease_clock import LEASE_MARGIN_S, LeaseClock
 from dpsplit.common.errors import FencedError
-from dpsplit.device import board
+from dpsplit.device.link import board
 from dpsplit.protocol.budget_messages import (
     CLOSE_INCARNATION,
     OPEN_INCARNATION,

@@ -7,7 +7,7 @@ import tomli_w
 
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
-from dpsplit.device.models import load_first_model
+from dpsplit.device.link.models import load_first_model
 from dpsplit.feed import camera_setups
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.protocol.codec import encode_message

@@ -25,7 +25,7 @@ from dpsplit.configuration.privacy import MAX_FPS, PrivacySettings
 from dpsplit.configuration.rounds import AggregationHelperEndpoint
 from dpsplit.coordinator.registry import Registry
 from dpsplit.coordinator.server import run_coordinator
-from dpsplit.device import account_link
+from dpsplit.device.link import account_link
 from dpsplit.device.spend_record import SpendRecord
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.pki.enrollment import build_default_plan

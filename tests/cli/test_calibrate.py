@@ -4,7 +4,7 @@ import subprocess
 import pytest
 from PIL import Image
 
-from dpsplit.camera.calibration import load_calibration
+from dpsplit.device.source.calibration import load_calibration
 from tests.support.command import COMMAND, run_command
 from tests.support.video import write_test_pattern
 

@@ -7,9 +7,9 @@ import numpy as np
 import psutil
 import pytest
 
-from dpsplit.camera.video import parse_source, probe_source, read_frames
 from dpsplit.detector.metrics import compute_accuracy
 from dpsplit.detector.model import build_model, load_packaged_model
+from dpsplit.device.source.video import parse_source, probe_source, read_frames
 from dpsplit.scenes.clips import SceneSettings, render_clip
 from dpsplit.scenes.sprites import CLASS_NAMES
 from tests.support.command import read_results, run_command, start_command, wait_for_text

@@ -5,9 +5,9 @@ import time
 import psutil
 import pytest
 
-from dpsplit.camera.video import parse_source
 from dpsplit.common.child_process import compute_in_child
 from dpsplit.common.errors import DpsplitError, InvalidInputError
+from dpsplit.device.source.video import parse_source
 
 LOCK = threading.Lock()
 

@@ -3,13 +3,13 @@ import numpy as np
 import pytest
 from PIL import Image
 
-from dpsplit.camera.calibration import Calibration, Mask
 from dpsplit.detector.background import stack_blocks
 from dpsplit.detector.frames import Letterbox, get_planes
 from dpsplit.detector.images import PlanarImage, get_yuv_color_space
 from dpsplit.detector.sampling import fit_image, resize_image
 from dpsplit.detector.view import CameraView
 from dpsplit.detector.warp import SecretWarp
+from dpsplit.device.source.calibration import Calibration, Mask
 
 
 @pytest.mark.parametrize("size", [(768, 576), (640, 360), (1920, 1080), (320, 180), (256, 192), (5120, 3840)])

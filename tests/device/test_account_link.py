@@ -1,6 +1,6 @@
 import os
 
-from dpsplit.device.account_link import GRANT_FILE_NAME, delete_oldest_frame_limits
+from dpsplit.device.link.account_link import GRANT_FILE_NAME, delete_oldest_frame_limits
 from dpsplit.protocol.budget_messages import MAX_SOURCE_COUNT
 
 

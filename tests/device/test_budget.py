@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from dpsplit.accountant import ledger
-from dpsplit.device.budget import FIRST_GRANT_S, STEADY_AGE_S, Budget
+from dpsplit.device.link.budget import FIRST_GRANT_S, STEADY_AGE_S, Budget
 from dpsplit.device.transitions import GrantReceived
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.profiles import get_profile

@@ -16,9 +16,18 @@ import numpy as np
 import psutil
 import pytest
 
-from dpsplit.camera.calibration import Calibration
-from dpsplit.camera.picture import PictureBuilder
-from dpsplit.camera.video import (
+from dpsplit.common.errors import DpsplitError
+from dpsplit.detector.frames import INPUT_SHAPE
+from dpsplit.detector.model import load_packaged_model
+from dpsplit.device.camera.camera_device import CameraDevice
+from dpsplit.device.camera.frame_processor import FrameProcessor
+from dpsplit.device.camera.link_connection import run_with_link
+from dpsplit.device.camera.video_pipeline import StaleJobError, VideoJob, VideoPipeline
+from dpsplit.device.frames import Camera, Frame, Reason
+from dpsplit.device.link.slot_runner import SlotRunner
+from dpsplit.device.source.calibration import Calibration
+from dpsplit.device.source.picture import PictureBuilder
+from dpsplit.device.source.video import (
     RecordingIdentity,
     SourceFrame,
     VideoProperties,
@@ -26,16 +35,7 @@ from dpsplit.camera.video import (
     parse_source,
     probe_source,
 )
-from dpsplit.camera.video_schedule import LiveSchedule
-from dpsplit.common.errors import DpsplitError
-from dpsplit.detector.frames import INPUT_SHAPE
-from dpsplit.detector.model import load_packaged_model
-from dpsplit.device.camera_device import CameraDevice
-from dpsplit.device.frame_processor import FrameProcessor
-from dpsplit.device.frames import Camera, Frame, Reason
-from dpsplit.device.link_connection import run_with_link
-from dpsplit.device.slot_runner import SlotRunner
-from dpsplit.device.video_pipeline import StaleJobError, VideoJob, VideoPipeline
+from dpsplit.device.source.video_schedule import LiveSchedule
 from dpsplit.protocol.identity import Role
 from tests.support.approval import serve_model
 from tests.support.deployment import wait_until
@@ -139,13 +139,13 @@ async def test_clip_that_is_inserted_into_a_released_file_is_not_repeated(cluste
 
 async def test_recording_that_release_0_3_has_charged_is_not_released_again(cluster, tmp_path, monkeypatch):
     path = write_test_pattern(tmp_path / "street.mp4")
-    code = "import sys, dpsplit.camera.video as v; print(v.compute_recording_digest(v.parse_source(sys.argv[1])).hex())"
+    code = "import sys, dpsplit.device.source.video as v; print(v.compute_recording_digest(v.parse_source(sys.argv[1])).hex())"
     options = extract_release("bbe796b", tmp_path)
     output = await asyncio.to_thread(subprocess.check_output, [sys.executable, "-c", code, path], text=True, **options)
     with monkeypatch.context() as patch:
         identity = RecordingIdentity(bytes.fromhex(output), 0)
         for module_name in ("video", "file_source"):
-            patch.setattr(f"dpsplit.camera.{module_name}.identify_recording", lambda _: identity)
+            patch.setattr(f"dpsplit.device.source.{module_name}.identify_recording", lambda _: identity)
         assert any(result.sequence for result in await detect_file(cluster, path))
     shutil.rmtree(cluster.configuration.get_data_directory(Role.DEVICE, "camera"))
     assert {result.reason for result in await detect_file(cluster, path)} == {Reason.REPEATED_FRAME}
@@ -227,7 +227,7 @@ async def test_live_frames_get_local_results_while_the_link_is_stopped(cluster):
 async def test_dead_or_hung_link_process_ends_the_device(cluster, monkeypatch, signal_number):
     with pytest.raises(DpsplitError, match=r"(child|link) process"):
         async with run_live_camera(cluster) as (_, task):
-            monkeypatch.setattr("dpsplit.device.link_connection._LINK_TIMEOUT_S", 1)
+            monkeypatch.setattr("dpsplit.device.camera.link_connection._LINK_TIMEOUT_S", 1)
             find_link_process().send_signal(signal_number)
             await task
 
@@ -283,7 +283,7 @@ async def test_result_of_a_slow_rtsp_camera_comes_within_the_deadline(cluster, t
 
 
 async def test_camera_that_becomes_faster_keeps_its_run_until_an_accountant_answers(cluster, monkeypatch):
-    monkeypatch.setattr("dpsplit.camera.video_schedule._RATE_WINDOW_S", 0.5)
+    monkeypatch.setattr("dpsplit.device.source.video_schedule._RATE_WINDOW_S", 0.5)
 
     class FasterJob(VideoJob):
         def read_frames(self, fps, stop):

@@ -17,11 +17,11 @@ from dpsplit.clients.model_file import MODEL_FILE_NAME
 from dpsplit.common.errors import ConflictError, PermissionDeniedError, UnavailableError
 from dpsplit.common.version import get_software_version
 from dpsplit.configuration.endpoints import EdgeEndpoint
-from dpsplit.device import budget
 from dpsplit.device.device import RELEASE_WAIT_S
-from dpsplit.device.edge_search import rank_edges
 from dpsplit.device.frames import Reason
-from dpsplit.device.slot_schedules import RequestReader
+from dpsplit.device.link import budget
+from dpsplit.device.link.edge_search import rank_edges
+from dpsplit.device.link.slot_schedules import RequestReader
 from dpsplit.device.transitions import FrameExpected
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.layout import STATUS_COUNT
@@ -119,7 +119,7 @@ async def test_device_releases_fewer_frames_to_an_overloaded_edge(cluster):
 
 @pytest.mark.parametrize("fault", ["stop", "partition"])
 async def test_device_fails_over_with_the_same_bytes_and_returns(tmp_path, monkeypatch, fault):
-    monkeypatch.setattr("dpsplit.device.move_policy._MIN_AVOIDANCE_S", 1)
+    monkeypatch.setattr("dpsplit.device.link.move_policy._MIN_AVOIDANCE_S", 1)
     monkeypatch.setattr("dpsplit.edge.move_planner.RETURN_INTERVAL_S", 1)
     async with DetectionCluster(tmp_path, edge_count=2).run_servers() as cluster, cluster.run_device() as running:
         transmissions = running.network.transmissions
@@ -235,7 +235,9 @@ async def test_fleet_wide_stop_ends_releases_until_offloading_resumes(cluster):
 
 @pytest.mark.parametrize("field", ["content", "version"])
 async def test_model_with_a_wrong_digest_or_signature_is_never_used(cluster, monkeypatch, field):
-    monkeypatch.setattr("dpsplit.device.models._models_by_digest", {})  # an earlier test's device may hold the model
+    monkeypatch.setattr(
+        "dpsplit.device.link.models._models_by_digest", {}
+    )  # an earlier test's device may hold the model
     runtime, altered_responses = await cluster.enroll_device(), []
 
     def alter_response(method_name, response):
@@ -277,7 +279,7 @@ async def test_arbitrary_replies_cannot_stop_results_or_raise_the_cost(cluster):
 
 
 def test_failed_district_spreads_evenly_over_the_other_edges(monkeypatch):
-    monkeypatch.setattr("dpsplit.device.edge_search.random", Random(0))
+    monkeypatch.setattr("dpsplit.device.link.edge_search.random", Random(0))
     edges = [EdgeEndpoint(name=f"edge-{index}", port=1) for index in range(5)]
     rankings = [rank_edges(edges, preferred_keys=[datagrams.compute_edge_key("edge-2")]) for _ in range(4000)]
     assert {ranking[0] for ranking in rankings} == {edges[2]}
@@ -339,7 +341,7 @@ async def test_unexpected_exception_in_an_accountant_does_not_end_offloading(clu
 
 
 async def test_device_returns_to_its_home_edge_only_after_a_datagram_reply(tmp_path, monkeypatch, caplog):
-    monkeypatch.setattr("dpsplit.device.move_policy._MIN_AVOIDANCE_S", 0.1)
+    monkeypatch.setattr("dpsplit.device.link.move_policy._MIN_AVOIDANCE_S", 0.1)
     monkeypatch.setattr("dpsplit.edge.move_planner.RETURN_INTERVAL_S", 1)
     async with DetectionCluster(tmp_path, edge_count=2).run_servers() as cluster:
         runtime, blocked_tickets = await cluster.enroll_device(), []
@@ -418,7 +420,7 @@ async def test_device_reports_its_settings_to_the_accountant(cluster):
 async def test_second_board_with_the_same_key_releases_nothing_until_the_first_has_stopped(
     cluster, monkeypatch, caplog
 ):
-    monkeypatch.setattr("dpsplit.device.account_link._LEASE_RETRY_DELAY_S", 0.1)
+    monkeypatch.setattr("dpsplit.device.link.account_link._LEASE_RETRY_DELAY_S", 0.1)
     async with contextlib.AsyncExitStack() as stack:
         async with cluster.run_device(runtime := await cluster.enroll_device()) as first:
             await first.detect_until_offloaded()

@@ -6,7 +6,7 @@ import threading
 import pytest
 
 from dpsplit.accountant.budget_options import BudgetOptions
-from dpsplit.device import account_link
+from dpsplit.device.link import account_link
 from tests.support.deployment import wait_until
 from tests.support.detection import DetectionCluster
 

@@ -3,16 +3,16 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from dpsplit.camera.video_schedule import LiveSchedule, SlotAssignment
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView
-from dpsplit.device.frame_processor import FrameProcessor
+from dpsplit.device.camera.frame_processor import FrameProcessor
+from dpsplit.device.camera.network_pacer import MAX_STRIDE, NetworkPacer, Verdict
+from dpsplit.device.camera.network_selector import NetworkSelector
 from dpsplit.device.frames import Frame
-from dpsplit.device.network_pacer import MAX_STRIDE, NetworkPacer, Verdict
-from dpsplit.device.network_selector import NetworkSelector
-from dpsplit.device.training_data import UpdateSource
+from dpsplit.device.source.video_schedule import LiveSchedule, SlotAssignment
+from dpsplit.device.training.training_data import UpdateSource
 from dpsplit.privacy.emission import encode_objects
 from dpsplit.privacy.levels import MAX_CELL_COUNT
 from dpsplit.privacy.update_mechanism import UpdateMechanism

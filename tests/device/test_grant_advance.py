@@ -5,8 +5,8 @@ import contextlib
 
 import pytest
 
-from dpsplit.device import grant_advance
-from dpsplit.device.budget import Budget
+from dpsplit.device.link import grant_advance
+from dpsplit.device.link.budget import Budget
 from tests.device.test_state_machine import FPS, LIMITS
 
 

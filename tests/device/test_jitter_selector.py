@@ -2,7 +2,7 @@ import selectors
 import socket
 import time
 
-from dpsplit.device import jitter_selector
+from dpsplit.device.link import jitter_selector
 
 
 def test_tcp_event_is_delayed_and_a_later_datagram_overtakes_it(monkeypatch):

@@ -2,7 +2,7 @@ import logging
 import threading
 import types
 
-from dpsplit.device.link_process import _ParentWriter
+from dpsplit.device.link.link_process import _ParentWriter
 
 
 def test_log_record_of_another_thread_does_not_interleave_with_a_message():

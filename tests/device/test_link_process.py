@@ -3,7 +3,7 @@ from unittest import mock
 
 import pytest
 
-from dpsplit.device import link_process
+from dpsplit.device.link import link_process
 
 
 @pytest.mark.parametrize("work_s", [0.0001, 0.0004, 0.0009])

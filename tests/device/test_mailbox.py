@@ -2,9 +2,9 @@ import numpy as np
 import pytest
 
 from dpsplit.detector.model import load_packaged_model
+from dpsplit.device.link.mailbox import FrameMailbox
+from dpsplit.device.link.slot_schedules import DueSlot, LiveSlots
 from dpsplit.device.link_messages import FrameDetected, SlotTiming
-from dpsplit.device.mailbox import FrameMailbox
-from dpsplit.device.slot_schedules import DueSlot, LiveSlots
 from dpsplit.device.transitions import ModelLoaded
 from dpsplit.privacy.emission import EmittedObjects
 from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S, compute_limits

@@ -4,7 +4,8 @@ from unittest import mock
 
 import pytest
 
-from dpsplit.device import driver, link_messages
+from dpsplit.device import link_messages
+from dpsplit.device.link import driver
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 

@@ -7,7 +7,7 @@ import pytest
 
 from dpsplit.common.errors import PermissionDeniedError, UnavailableError
 from dpsplit.detector.model import load_packaged_model
-from dpsplit.device import models
+from dpsplit.device.link import models
 from dpsplit.protocol.messages import GetModelResponse
 from dpsplit.protocol.signatures import Signed
 

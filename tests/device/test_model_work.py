@@ -5,9 +5,9 @@ import pytest
 
 from dpsplit.common.errors import DpsplitError
 from dpsplit.detector.view import CameraView
+from dpsplit.device.camera.model_work import ModelWork
 from dpsplit.device.frames import Camera
 from dpsplit.device.link_messages import CheckModel, ComputeUpdate, LoadCheckedModel, RestoreModel, UpdateComputed
-from dpsplit.device.model_work import ModelWork
 
 
 @pytest.mark.parametrize("error", [None, DpsplitError("the graph failed"), TimeoutError()])

@@ -5,7 +5,7 @@ import math
 
 import pytest
 
-from dpsplit.device.edge_trial import Request, State, Trial
+from dpsplit.device.link.edge_trial import Request, State, Trial
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.virtual_fleet import Link, run_virtual_fleet
 

@@ -2,7 +2,7 @@ import itertools
 
 import pytest
 
-from dpsplit.device.network_selector import NetworkSelector
+from dpsplit.device.camera.network_selector import NetworkSelector
 
 FPS = 15
 

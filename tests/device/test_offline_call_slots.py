@@ -4,10 +4,10 @@ from types import SimpleNamespace
 from unittest import mock
 
 from dpsplit.detector.view import CameraView
-from dpsplit.device import slot_runner
 from dpsplit.device.frames import Camera
+from dpsplit.device.link import slot_runner
+from dpsplit.device.link.slot_schedules import CallSlots
 from dpsplit.device.link_messages import StartCalls
-from dpsplit.device.slot_schedules import CallSlots
 from dpsplit.device.transitions import DeliverResult
 from tests.device.test_release_log import start_dead_zone
 from tests.device.test_state_machine import CLEAN_CELLS, FPS

@@ -1,6 +1,6 @@
 import pytest
 
-from dpsplit.device.overload_backoff import MAX_RECOVERY_S, OverloadBackoff
+from dpsplit.device.link.overload_backoff import MAX_RECOVERY_S, OverloadBackoff
 
 
 @pytest.mark.parametrize(

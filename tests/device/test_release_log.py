@@ -7,10 +7,11 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from dpsplit.device import release_log, transitions
+from dpsplit.device import transitions
 from dpsplit.device.frames import Reason
-from dpsplit.device.pending_slot import PendingSlot
-from dpsplit.device.release_log import ReleaseLog
+from dpsplit.device.link import release_log
+from dpsplit.device.link.pending_slot import PendingSlot
+from dpsplit.device.link.release_log import ReleaseLog
 from dpsplit.protocol.datagrams import Status
 from dpsplit.protocol.replay_messages import MAX_SEGMENT_RELEASE_COUNT, compute_handover_release_count
 from tests.device.test_state_machine import FPS, LIMITS, World

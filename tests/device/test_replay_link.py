@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from dpsplit.common.errors import UnavailableError
-from dpsplit.device import replay_link
+from dpsplit.device.link import replay_link
 from dpsplit.edge.replay_service import choose_invitation
 from dpsplit.protocol.datagrams import MAX_REPLAY_INVITATION, EdgeState
 from tests.device.test_release_log import capture_frames, start_dead_zone

@@ -13,7 +13,7 @@ for module_name, distribution_names in importlib.metadata.packages_distributions
         sys.modules[module_name] = None
 """
 CAMERA_SCRIPT = """
-import dpsplit.api, dpsplit.camera.preview, dpsplit.cli.main, dpsplit.device.video_pipeline
+import dpsplit.api, dpsplit.device.source.preview, dpsplit.cli.main, dpsplit.device.camera.video_pipeline
 import dpsplit.launcher.roles, dpsplit.pki.certificate_requests
 dpsplit.cli.source_options.parse_source_argument("rtsp://127.0.0.1/street")
 """

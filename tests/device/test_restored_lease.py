@@ -5,7 +5,7 @@ from unittest import mock
 
 import pytest
 
-from dpsplit.device import account_link
+from dpsplit.device.link import account_link
 from dpsplit.protocol.budget_messages import OpenIncarnationResponse
 from dpsplit.protocol.identity import Role
 from tests.support.accountant import LinkedRun

@@ -18,10 +18,10 @@ from dpsplit.common.child_process import compute_in_child
 from dpsplit.common.errors import DpsplitError
 from dpsplit.detector.frames import Letterbox
 from dpsplit.detector.replies import Reply
-from dpsplit.device.annotated_video import compute_class_color, draw_result, open_video_writer
+from dpsplit.device.camera.annotated_video import compute_class_color, draw_result, open_video_writer
+from dpsplit.device.camera.result_files import LineFile
+from dpsplit.device.camera.results import Box, FrameResult, ResultFormat
 from dpsplit.device.frames import DetectionResult
-from dpsplit.device.result_files import LineFile
-from dpsplit.device.results import Box, FrameResult, ResultFormat
 from tests.support.command import COMMAND
 from tests.support.replies import encode_reply
 from tests.support.video import write_test_pattern

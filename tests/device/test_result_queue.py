@@ -9,10 +9,10 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from dpsplit.detector.model import load_packaged_model
-from dpsplit.device.frame_processor import ProcessedFrame
+from dpsplit.device.camera.frame_processor import ProcessedFrame
+from dpsplit.device.camera.result_queue import ResultQueue
 from dpsplit.device.frames import Frame, Reason
 from dpsplit.device.link_messages import SlotStarted
-from dpsplit.device.result_queue import ResultQueue
 from dpsplit.device.transitions import DeliverResult
 
 MODEL = load_packaged_model()

@@ -10,16 +10,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from dpsplit.camera.slot_plan import Slot
-from dpsplit.camera.time_axis import TimeAxis
-from dpsplit.camera.video_schedule import BacklogError, FramePlan, LiveSchedule, SlotAssignment, StartedSlot
 from dpsplit.detector.model import load_packaged_model
-from dpsplit.device import mailbox as mailbox_module
-from dpsplit.device.link_messages import FrameDetected, SlotTiming, StartCalls, StartFile
-from dpsplit.device.live_timing import LiveTiming
-from dpsplit.device.mailbox import FrameMailbox, can_carry_request
-from dpsplit.device.offload_queue import REPLY_TIMEOUT_S
-from dpsplit.device.slot_schedules import (
+from dpsplit.device.camera.live_timing import LiveTiming
+from dpsplit.device.link import mailbox as mailbox_module
+from dpsplit.device.link.mailbox import FrameMailbox, can_carry_request
+from dpsplit.device.link.offload_queue import REPLY_TIMEOUT_S
+from dpsplit.device.link.slot_schedules import (
     FILE_LOOKAHEAD_COUNT,
     MAX_WAIT_S,
     MIN_PERIOD_S,
@@ -28,6 +24,10 @@ from dpsplit.device.slot_schedules import (
     LiveSlots,
     RequestReader,
 )
+from dpsplit.device.link_messages import FrameDetected, SlotTiming, StartCalls, StartFile
+from dpsplit.device.source.slot_plan import Slot
+from dpsplit.device.source.time_axis import TimeAxis
+from dpsplit.device.source.video_schedule import BacklogError, FramePlan, LiveSchedule, SlotAssignment, StartedSlot
 from dpsplit.device.transitions import ModelLoaded
 from dpsplit.privacy.emission import EmittedObjects
 from dpsplit.privacy.guarantees import compute_limits

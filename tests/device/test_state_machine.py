@@ -14,14 +14,15 @@ from hypothesis.stateful import RuleBasedStateMachine, initialize, precondition,
 
 from dpsplit.common.events import Event
 from dpsplit.detector.model import load_packaged_model
-from dpsplit.device import state_machine, transitions
-from dpsplit.device.budget import FIRST_GRANT_S, STEADY_AGE_S
-from dpsplit.device.edge_trial import State
+from dpsplit.device import transitions
 from dpsplit.device.events import ReleaseCreated
 from dpsplit.device.frames import Reason
-from dpsplit.device.offload_queue import REPLY_TIMEOUT_S
-from dpsplit.device.session_pair import MAX_TRANSMISSION_COUNT
-from dpsplit.device.state_machine import DeviceStateMachine
+from dpsplit.device.link import state_machine
+from dpsplit.device.link.budget import FIRST_GRANT_S, STEADY_AGE_S
+from dpsplit.device.link.edge_trial import State
+from dpsplit.device.link.offload_queue import REPLY_TIMEOUT_S
+from dpsplit.device.link.session_pair import MAX_TRANSMISSION_COUNT
+from dpsplit.device.link.state_machine import DeviceStateMachine
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.levels import MAX_CELL_COUNT
 from dpsplit.privacy.profiles import get_profile

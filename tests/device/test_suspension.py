@@ -1,6 +1,6 @@
 from types import SimpleNamespace
 
-from dpsplit.device import board
+from dpsplit.device.link import board
 
 
 def test_preemption_between_the_clock_reads_is_no_suspension(monkeypatch):

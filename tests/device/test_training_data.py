@@ -5,8 +5,8 @@ from dpsplit.detector.frames import Letterbox
 from dpsplit.detector.gradients import FrameLabels
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
-from dpsplit.device import training_data
-from dpsplit.device.training_data import TrainingFrame, UpdateSource
+from dpsplit.device.training import training_data
+from dpsplit.device.training.training_data import TrainingFrame, UpdateSource
 from dpsplit.privacy.update_mechanism import UpdateMechanism
 from dpsplit.scenes.training_samples import render_training_sample
 from tests.support.approval import build_trained_model

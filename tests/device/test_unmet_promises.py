@@ -10,12 +10,12 @@ import pytest
 from dpsplit.audit.appearances import render_appearance
 from dpsplit.audit.copies import AuditTarget, detect_entries
 from dpsplit.audit.galleries import render_faces
-from dpsplit.camera.video import identify_recording, parse_source
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.metrics import compute_accuracy
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView
+from dpsplit.device.source.video import identify_recording, parse_source
 from dpsplit.evaluation.pipeline import release_observations
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.scenes.clips import SceneSettings, render_clip
@@ -87,7 +87,7 @@ def test_detector_finds_nine_of_ten_large_cyclists_in_streets_with_perspective()
 @pytest.mark.xfail(reason="bug 750: frames of 8K exceed a device's memory limit", raises=OpenBugError)
 def test_decoding_of_8k_frames_stays_within_the_memory_limit(tmp_path):
     code = (
-        "import sys, threading, dpsplit.device.video_pipeline; from dpsplit.camera.video import *\n"
+        "import sys, threading, dpsplit.device.camera.video_pipeline; from dpsplit.device.source.video import *\n"
         "for frame in read_frames(parse_source(sys.argv[1]), None, threading.Event()): pass\n"
         "print(open('/proc/self/status').read().split('VmHWM:')[1].split()[0])"
     )

@@ -4,7 +4,7 @@ from pathlib import Path
 import pytest
 
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.device.warp_secret import derive_warp_secret, load_temporary_warp_secret
+from dpsplit.device.camera.warp_secret import derive_warp_secret, load_temporary_warp_secret
 from dpsplit.protocol.identity import Role
 from tests.support.command import run_command
 from tests.support.open_bugs import OpenBugError, expect_open_bug
@@ -21,7 +21,7 @@ def test_secret_depends_on_the_machine_only_if_the_operator_has_generated_the_ke
     run_command("init", board_directory := tmp_path / "board")
     run_command("enroll", "request", "bus", "--config", board_directory, "--output-dir", board_directory)
     operator_key_path = deployment.build_runtime(Role.DEVICE, "first").credentials.key_path
-    monkeypatch.setattr("dpsplit.device.warp_secret.MACHINE_ID_PATH", machine_id_path := tmp_path / "machine-id")
+    monkeypatch.setattr("dpsplit.device.camera.warp_secret.MACHINE_ID_PATH", machine_id_path := tmp_path / "machine-id")
     for key_path, expected_count in ((operator_key_path, 2), (board_directory / "credentials/device/bus/key.pem", 1)):
         secrets = set()
         for machine_id in ("a" * 32, "b" * 32, "a" * 32 + "\n"):
@@ -32,7 +32,7 @@ def test_secret_depends_on_the_machine_only_if_the_operator_has_generated_the_ke
 
 @pytest.fixture
 def key_path(deployment, monkeypatch):
-    monkeypatch.setattr("dpsplit.device.warp_secret._find_file_system", lambda _: "ext4")
+    monkeypatch.setattr("dpsplit.device.camera.warp_secret._find_file_system", lambda _: "ext4")
     return deployment.build_runtime(Role.DEVICE, "bus").credentials.key_path
 
 
@@ -62,7 +62,7 @@ def test_board_that_forgets_its_files_keeps_one_secret_and_warns(deployment, cap
 
 @pytest.mark.xfail(reason="bug 317: a board that keeps no file has no secret beyond its image", raises=OpenBugError)
 def test_operator_cannot_compute_the_secret_of_a_read_only_board(key_path, tmp_path, monkeypatch):
-    monkeypatch.setattr("dpsplit.device.warp_secret._find_file_system", lambda _: "overlay")
+    monkeypatch.setattr("dpsplit.device.camera.warp_secret._find_file_system", lambda _: "overlay")
     (copy_path := tmp_path / "operator-copy.pem").write_bytes(key_path.read_bytes())
     board_secret, operator_secret = map(derive_warp_secret, (key_path, copy_path))
     with expect_open_bug():

@@ -84,7 +84,7 @@ async def test_device_moves_to_an_edge_that_only_its_own_edge_can_name(tmp_path,
     monkeypatch.setattr(Balancer, "is_outdated", lambda balancer: balancer._runtime.name == "edge-0")
     async with EdgeCluster(tmp_path).run_servers() as cluster, cluster.run_device() as running:
         await running.detect_until_offloaded()
-        monkeypatch.delattr("dpsplit.device.edge_search.EdgeDirectory.follow_accountants")
+        monkeypatch.delattr("dpsplit.device.link.edge_search.EdgeDirectory.follow_accountants")
         edges = (EdgeEndpoint(name="added", port=next(generate_free_ports()), worker_count=1),)
         await cluster.start_server(Role.EDGE, "added", cluster.configuration.model_copy(update={"edges": edges}))
         link = running.device.driver._link
@@ -92,8 +92,8 @@ async def test_device_moves_to_an_edge_that_only_its_own_edge_can_name(tmp_path,
 
 
 async def test_device_opens_a_standby_with_an_unpublished_edge_that_starts_later(tmp_path, monkeypatch):
-    monkeypatch.setattr("dpsplit.device.edge_link.STANDBY_DELAY_S", 0.01)
-    monkeypatch.setattr("dpsplit.device.edge_link._MAX_STANDBY_DELAY_S", 0.2)
+    monkeypatch.setattr("dpsplit.device.link.edge_link.STANDBY_DELAY_S", 0.01)
+    monkeypatch.setattr("dpsplit.device.link.edge_link._MAX_STANDBY_DELAY_S", 0.2)
     async with EdgeCluster(tmp_path).run_servers() as cluster, cluster.run_device() as running:
         await running.detect_until_offloaded()
         edges = (EdgeEndpoint(name="added", port=next(generate_free_ports()), worker_count=1),)
@@ -165,7 +165,7 @@ async def test_output_that_a_stalled_worker_sends_late_is_not_lost(tmp_path, poo
 
 
 async def test_device_learns_from_its_standby_that_its_edge_is_revoked(tmp_path, monkeypatch):
-    monkeypatch.setattr("dpsplit.device.edge_session.STANDBY_HEARTBEAT_INTERVAL_S", 0.5)
+    monkeypatch.setattr("dpsplit.device.link.edge_session.STANDBY_HEARTBEAT_INTERVAL_S", 0.5)
     monkeypatch.setattr("dpsplit.transport.statement_relay._DEVICE_POLL_INTERVAL_S", 3600)
     monkeypatch.setattr("dpsplit.edge.server._Edge._apply_statement", apply_statement_unless_revoked)
     async with EdgeCluster(tmp_path, edge_count=2).run_servers() as cluster, cluster.run_device() as running:

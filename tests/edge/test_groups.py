@@ -7,8 +7,8 @@ import itertools
 import pytest
 
 from dpsplit.detector.model import load_packaged_model
-from dpsplit.device import account_link
 from dpsplit.device.frames import Reason
+from dpsplit.device.link import account_link
 from dpsplit.protocol.datagrams import compute_edge_key, get_digest_prefix
 from dpsplit.protocol.identity import Role
 from tests.support.approval import build_trained_model, serve_model

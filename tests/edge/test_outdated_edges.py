@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from dpsplit.common.errors import DpsplitError
 from dpsplit.configuration.rounds import ApprovalSettings
 from dpsplit.detector.model import load_packaged_model
-from dpsplit.device.models import HeldModel, ModelUpdater
+from dpsplit.device.link.models import HeldModel, ModelUpdater
 from dpsplit.edge.balancing import Balancer
 from dpsplit.edge.model_cache import ModelCache
 from dpsplit.protocol.identity import Role
@@ -21,8 +21,8 @@ from tests.support.edge_cluster import EdgeCluster
 
 
 async def test_device_keeps_no_standby_that_knows_a_rollbacks_weights_by_their_earlier_number(tmp_path, monkeypatch):
-    monkeypatch.setattr("dpsplit.device.edge_link.STANDBY_DELAY_S", 0.1)
-    monkeypatch.setattr("dpsplit.device.edge_link._MAX_STANDBY_DELAY_S", 0.5)
+    monkeypatch.setattr("dpsplit.device.link.edge_link.STANDBY_DELAY_S", 0.1)
+    monkeypatch.setattr("dpsplit.device.link.edge_link._MAX_STANDBY_DELAY_S", 0.5)
     async with EdgeCluster(tmp_path, edge_count=2).run_servers() as cluster, cluster.run_device() as running:
         link = running.device.driver._link
         await wait_until(lambda: link._standby)
@@ -35,7 +35,7 @@ async def test_device_keeps_no_standby_that_knows_a_rollbacks_weights_by_their_e
 
 
 async def test_device_closes_a_silent_standby_before_it_names_a_rollback(tmp_path, monkeypatch):
-    monkeypatch.setattr("dpsplit.device.edge_link.STANDBY_DELAY_S", 0.1)
+    monkeypatch.setattr("dpsplit.device.link.edge_link.STANDBY_DELAY_S", 0.1)
     async with EdgeCluster(tmp_path, edge_count=2).run_servers() as cluster, cluster.run_device() as running:
         link, standbys = running.device.driver._link, []
         await wait_until(lambda: running.device.driver.models.is_current)

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from dpsplit.device.pending_slot import PendingSlot
-from dpsplit.device.release_log import ReleaseLog
+from dpsplit.device.link.pending_slot import PendingSlot
+from dpsplit.device.link.release_log import ReleaseLog
 from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate, Releases, SegmentJob
 from dpsplit.edge.reporting.segment_tracker import SegmentTracker
 from dpsplit.edge.reporting.worker_feed import WorkerFeed

@@ -7,7 +7,7 @@ import pytest
 
 from dpsplit.clients.feed_client import FeedReader
 from dpsplit.common.errors import UnavailableError
-from dpsplit.device.link_process import _LinkProcess
+from dpsplit.device.link.link_process import _LinkProcess
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.feed_messages import REPORT_LIVENESS, ReadFramesResponse, TrackedFrame
 from dpsplit.protocol.identity import Role

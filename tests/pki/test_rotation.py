@@ -8,7 +8,7 @@ import pytest
 from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.configuration.deployment import load_configuration
-from dpsplit.device import budget
+from dpsplit.device.link import budget
 from dpsplit.pki.authority import Authority
 from dpsplit.pki.certificate_requests import install_bundle
 from dpsplit.protocol import budget_messages

@@ -36,7 +36,7 @@ from dpsplit.configuration.deployment import load_configuration
 from dpsplit.coordinator.registry import Candidate, Registry
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import build_model, load_packaged_model
-from dpsplit.device.models import HeldModel, ModelUpdater, load_first_model
+from dpsplit.device.link.models import HeldModel, ModelUpdater, load_first_model
 from dpsplit.pki.approval_key import find_key_directory, format_public_key, load_approval_key
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
 from dpsplit.protocol.approval import Approval, sign_approval
@@ -100,8 +100,8 @@ class HostileEdge:
 
 @pytest.fixture
 async def edge(deployment, monkeypatch):
-    monkeypatch.setattr("dpsplit.device.models._MAX_DOWNLOAD_SPREAD_S", 0)
-    monkeypatch.setattr("dpsplit.device.models._MAX_REFUSAL_DELAY_S", 0.05)
+    monkeypatch.setattr("dpsplit.device.link.models._MAX_DOWNLOAD_SPREAD_S", 0)
+    monkeypatch.setattr("dpsplit.device.link.models._MAX_REFUSAL_DELAY_S", 0.05)
     edge = HostileEdge(deployment)
     edge.offer_model(PACKAGED, 1, None)
     task = asyncio.create_task(edge.updater.follow_versions(1))

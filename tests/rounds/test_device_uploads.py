@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
-from dpsplit.device.uploads import build_upload, check_round
+from dpsplit.device.training.uploads import build_upload, check_round
 from tests.support.rounds import UploadFactory
 
 

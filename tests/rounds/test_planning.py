@@ -11,7 +11,7 @@ from dpsplit.coordinator.planning import (
     count_replacements,
     plan_round,
 )
-from dpsplit.device.trainer import _MAX_SPREAD_S
+from dpsplit.device.training.trainer import _MAX_SPREAD_S
 from dpsplit.privacy.accounting import COST_PER_RHO, compute_update_cost
 from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET, PROFILE_EPSILONS, get_profile
 from tests.support.rounds import list_device_ids

@@ -26,10 +26,11 @@ from scipy import stats
 from dpsplit.configuration.endpoints import LOOPBACK_HOST, EdgeEndpoint
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView
-from dpsplit.device import edge_link, state_machine, transitions
+from dpsplit.device import transitions
 from dpsplit.device.device import RELEASE_WAIT_S
 from dpsplit.device.frames import Camera
-from dpsplit.device.pending_slot import PendingSlot
+from dpsplit.device.link import edge_link, state_machine
+from dpsplit.device.link.pending_slot import PendingSlot
 from dpsplit.privacy import release
 from dpsplit.privacy.emission import EmittedObjects, encode_objects
 from dpsplit.protocol.budget_messages import ReserveBudgetResponse

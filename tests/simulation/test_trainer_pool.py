@@ -8,7 +8,7 @@ from dpsplit.detector.frames import Letterbox
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import expand_frame
-from dpsplit.device.training_data import TrainingFrame, UpdateSource
+from dpsplit.device.training.training_data import TrainingFrame, UpdateSource
 from dpsplit.privacy.update_mechanism import UpdateMechanism
 from dpsplit.simulation.frame_bank import CameraKind, build_frame_bank
 from dpsplit.simulation.trainer_pool import TrainerPool

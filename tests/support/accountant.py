@@ -7,9 +7,9 @@ from unittest import mock
 from dpsplit.accountant.ledger import BudgetPlan
 from dpsplit.administration.operator_client import open_operator_client
 from dpsplit.detector.view import CameraView
-from dpsplit.device.account_link import AccountLink
-from dpsplit.device.budget import Budget
 from dpsplit.device.frames import Camera
+from dpsplit.device.link.account_link import AccountLink
+from dpsplit.device.link.budget import Budget
 from dpsplit.pki.enrollment import build_default_plan, enroll_local_devices
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.protocol import budget_messages

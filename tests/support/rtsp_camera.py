@@ -11,7 +11,7 @@ from fractions import Fraction
 import av
 import numpy as np
 
-from dpsplit.camera.rtsp.nal_units import H264, split_nal_units
+from dpsplit.device.source.rtsp.nal_units import H264, split_nal_units
 
 FRAME_TICKS = 6000  # 15 frames/s
 KEYFRAME_INTERVAL = 10

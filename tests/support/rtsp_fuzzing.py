@@ -11,16 +11,16 @@ from unittest import mock
 if __name__ == "__main__":
     import atheris
 
-    with atheris.instrument_imports(include=["dpsplit.camera"]):
-        import dpsplit.camera.live_connection  # noqa: F401
+    with atheris.instrument_imports(include=["dpsplit.device.source"]):
+        import dpsplit.device.source.live_connection  # noqa: F401
 
 import threading
 
-from dpsplit.camera.live_connection import open_connection
-from dpsplit.camera.rtsp import client
-from dpsplit.camera.rtsp.nal_units import H264, H265
-from dpsplit.camera.source import VideoSource
 from dpsplit.common.errors import DpsplitError, UnavailableError
+from dpsplit.device.source.live_connection import open_connection
+from dpsplit.device.source.rtsp import client
+from dpsplit.device.source.rtsp.nal_units import H264, H265
+from dpsplit.device.source.source import VideoSource
 from tests.support.rtsp_camera import encode_pictures, format_response, interleave_packet, packetize_pictures
 
 SECRET = "Passw0rd"
@@ -86,7 +86,7 @@ def play_bytes(content):
         for target in ("socket.create_connection", "select.poll", "ssl.create_default_context"):
             stack.enter_context(mock.patch(target, lambda *arguments: scripted_socket))
         stack.enter_context(mock.patch.object(client.RtspClient, "_peek_arrival_time_s", lambda self: 0.0))
-        stack.enter_context(mock.patch("dpsplit.camera.containers.open_stream", _refuse_other_codec))
+        stack.enter_context(mock.patch("dpsplit.device.source.containers.open_stream", _refuse_other_codec))
         try:
             with open_connection(source, threading.Event()) as connection:
                 for live in connection.read_pictures():

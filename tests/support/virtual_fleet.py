@@ -22,8 +22,8 @@ from dpsplit.common.tasks import sleep_until_tick
 from dpsplit.configuration.endpoints import EdgeEndpoint
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.device import transitions
-from dpsplit.device.edge_link import EdgeLink
-from dpsplit.device.state_machine import DeviceStateMachine
+from dpsplit.device.link.edge_link import EdgeLink
+from dpsplit.device.link.state_machine import DeviceStateMachine
 from dpsplit.edge.balancing import Balancer
 from dpsplit.edge.worker_messages import SetAdvertisement, WorkerReport
 from dpsplit.edge.worker_pool import REPORT_INTERVAL_S

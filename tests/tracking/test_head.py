@@ -11,8 +11,8 @@ from dpsplit.detector.head_settings import HeadSettings
 from dpsplit.detector.overlap import compute_iou
 from dpsplit.detector.replies import decode_reply
 from dpsplit.detector.view import CameraView
+from dpsplit.device.camera.results import ResultFormat
 from dpsplit.device.frames import DetectionResult
-from dpsplit.device.results import ResultFormat
 from dpsplit.evaluation.pipeline import release_observations, track_payloads
 from dpsplit.privacy.levels import LEVEL_COSTS
 from dpsplit.tracking.head import Head

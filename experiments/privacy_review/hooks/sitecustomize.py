@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 from dpsplit.detector.camera_detector import CameraDetector
-from dpsplit.device.edge_link import EdgeLink
+from dpsplit.device.link.edge_link import EdgeLink
 from dpsplit.privacy import release
 
 _send_message, _encode_frame = EdgeLink.send_message, CameraDetector.encode_frame

@@ -5,8 +5,8 @@ import pickle
 import time
 from pathlib import Path
 
-from dpsplit.device.offload_queue import OffloadQueue
-from dpsplit.device.state_machine import DeviceStateMachine
+from dpsplit.device.link.offload_queue import OffloadQueue
+from dpsplit.device.link.state_machine import DeviceStateMachine
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.datagram_channel import DatagramChannel
 from dpsplit.transport.rpc_client import RpcClient

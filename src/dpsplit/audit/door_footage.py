@@ -14,10 +14,10 @@ from skimage.feature import Cascade
 
 from dpsplit.audit import appearances
 from dpsplit.audit.appearances import HISTORY_TIMES_S, Appearance
-from dpsplit.camera.video import parse_source, probe_source, read_frames
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.parallel import map_in_batches
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_RATE_HZ, FRAME_WIDTH, INPUT_SCALE, Pixels
+from dpsplit.device.source.video import parse_source, probe_source, read_frames
 from dpsplit.scenes import sprites
 from dpsplit.scenes.clips import render_frames
 from dpsplit.scenes.tracks import Track

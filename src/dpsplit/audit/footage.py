@@ -11,7 +11,6 @@ from numpy.typing import NDArray
 
 from dpsplit.audit.appearances import HISTORY_TIMES_S, SCENARIOS, Appearance, render_appearance
 from dpsplit.audit.galleries import Subject
-from dpsplit.camera.video import parse_source, probe_source, read_frames
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.frames import FRAME_RATE_HZ, INPUT_SCALE, Boxes, Pixels
@@ -19,6 +18,7 @@ from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.overlap import compute_iou
 from dpsplit.detector.view import CameraView
+from dpsplit.device.source.video import parse_source, probe_source, read_frames
 from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S
 from dpsplit.scenes.sprites import VEHICLE
 

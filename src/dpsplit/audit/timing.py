@@ -22,7 +22,6 @@ from numpy.typing import NDArray
 
 from dpsplit.audit.timing_cameras import DEVICE_ID, SecretCamera, SlotRecord, SourceKind, run_camera
 from dpsplit.audit.timing_server import Observation, TimingServer
-from dpsplit.camera.calibration import Calibration, build_calibration
 from dpsplit.common.child_process import ParentConnection, start_child
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.parallel import count_cores
@@ -33,6 +32,7 @@ from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import Model, build_model
 from dpsplit.detector.spec import MAX_CLASS_NAME_LENGTH
 from dpsplit.device.priority import REAL_TIME_VARIABLE, prioritize_results
+from dpsplit.device.source.calibration import Calibration, build_calibration
 from dpsplit.launcher.initialization import initialize_synthetic_deployment
 from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority

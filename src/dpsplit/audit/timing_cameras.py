@@ -17,20 +17,20 @@ import av
 import uvloop
 
 from dpsplit.api import Detector
-from dpsplit.camera.calibration import Calibration
-from dpsplit.camera.picture import PictureBuilder
-from dpsplit.camera.video import SourceFrame, VideoSource, probe_source
-from dpsplit.camera.video_schedule import LiveSchedule
 from dpsplit.common.child_process import ParentConnection
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.detector.frames import INPUT_SCALE, Pixels
+from dpsplit.device.camera.link_connection import run_with_link
+from dpsplit.device.camera.result_files import LineFile
+from dpsplit.device.camera.results import FrameResult, ResultFormat
+from dpsplit.device.camera.video_pipeline import VideoJob, VideoPipeline
 from dpsplit.device.device import Device
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
-from dpsplit.device.link_connection import run_with_link
-from dpsplit.device.result_files import LineFile
-from dpsplit.device.results import FrameResult, ResultFormat
-from dpsplit.device.video_pipeline import VideoJob, VideoPipeline
+from dpsplit.device.source.calibration import Calibration
+from dpsplit.device.source.picture import PictureBuilder
+from dpsplit.device.source.video import SourceFrame, VideoSource, probe_source
+from dpsplit.device.source.video_schedule import LiveSchedule
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime
 

@@ -123,7 +123,9 @@ def audit_model(
     as_json: JsonOption = False,
 ) -> None:
     """Attack faces and plates over 10 s appearances, at the most that the token bucket allows."""
-    from dpsplit.device.network_pacer import MAX_STRIDE  # which imports Numba, so no other command may wait for it
+    from dpsplit.device.camera.network_pacer import (
+        MAX_STRIDE,  # which imports Numba, so no other command may wait for it
+    )
 
     if stride > MAX_STRIDE:
         raise InvalidInputError(f"--stride must be at most {MAX_STRIDE}, got {stride}")

@@ -35,11 +35,11 @@ def calibrate_camera(
 ) -> Result:
     """Record the parts of a camera's picture that the detector must not read. Other cameras need no calibration."""
     source = parse_source_argument(source_text)
-    from dpsplit.camera.calibration import build_calibration, load_calibration, parse_mask, save_calibration
-    from dpsplit.camera.memory import protect_frames
-    from dpsplit.camera.preview import draw_preview
-    from dpsplit.camera.video import read_first_image
     from dpsplit.detector.frames import encode_png
+    from dpsplit.device.source.calibration import build_calibration, load_calibration, parse_mask, save_calibration
+    from dpsplit.device.source.memory import protect_frames
+    from dpsplit.device.source.preview import draw_preview
+    from dpsplit.device.source.video import read_first_image
 
     preview_path = output_path.with_name(f"{output_path.stem}-preview.png")
     check_outputs([output_path, preview_path], [Path(source.address)])

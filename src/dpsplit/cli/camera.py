@@ -26,8 +26,8 @@ if TYPE_CHECKING:
     from collections.abc import Callable
     from contextlib import AbstractAsyncContextManager
 
+    from dpsplit.device.camera.video_pipeline import VideoJob
     from dpsplit.device.frames import DetectionResult
-    from dpsplit.device.video_pipeline import VideoJob
     from dpsplit.launcher.device_runtime import DeviceRuntime
 
 ParametersT = ParamSpec("ParametersT")
@@ -75,9 +75,9 @@ class _CameraOptions:
     def build_job(self, configuration_path: Path | None, model_path: Path | None = None, **fields: Any) -> "VideoJob":
         """Open the source, after checking that no output overwrites an input. `fields` are those of `VideoJob`."""
         source = parse_source_argument(self.source_text)
-        from dpsplit.camera.calibration import find_calibration
-        from dpsplit.camera.memory import protect_frames
-        from dpsplit.device.video_pipeline import VideoJob, open_source
+        from dpsplit.device.camera.video_pipeline import VideoJob, open_source
+        from dpsplit.device.source.calibration import find_calibration
+        from dpsplit.device.source.memory import protect_frames
 
         calibration_path = self.calibration_path or find_calibration(configuration_path)
         output_paths = [fields["output_path"], fields.get("video_path"), self.feed_path]
@@ -105,7 +105,7 @@ def _retry_stale_job(command: "Callable[ParametersT, ResultT]") -> "Callable[Par
         try:
             return command(*arguments, **options)
         except DpsplitError as error:
-            from dpsplit.device.video_pipeline import StaleJobError
+            from dpsplit.device.camera.video_pipeline import StaleJobError
 
             if not isinstance(error, StaleJobError):
                 raise
@@ -192,7 +192,7 @@ def _run_job(
     on_result: "Callable[[DetectionResult], None]",
 ) -> bool:
     """Return whether the source has ended before SIGTERM or SIGINT."""
-    from dpsplit.device.video_pipeline import VideoPipeline
+    from dpsplit.device.camera.video_pipeline import VideoPipeline
     from dpsplit.launcher.roles import configure_logging, run_until_terminated
 
     async def run_pipeline() -> bool:

@@ -31,7 +31,7 @@ def serve_cameras(
     ] = None,
 ) -> None:
     """Run several enrolled cameras in shared processes. One camera's failure does not stop the others."""
-    from dpsplit.camera.memory import protect_frames, share_one_heap
+    from dpsplit.device.source.memory import protect_frames, share_one_heap
     from dpsplit.launcher.camera_service import run_cameras
     from dpsplit.launcher.roles import configure_logging, run_until_terminated
 
@@ -70,9 +70,9 @@ def load_cameras(path: Path, configuration_path: Path, edge_name: str | None) ->
 def _check_camera(
     location: str, table: "CameraSettings", configuration_path: Path, edge_name: str | None
 ) -> "ServedCamera":
-    from dpsplit.camera.calibration import find_calibration, load_calibration
-    from dpsplit.camera.source import parse_source
     from dpsplit.configuration.deployment import load_configuration
+    from dpsplit.device.source.calibration import find_calibration, load_calibration
+    from dpsplit.device.source.source import parse_source
     from dpsplit.launcher.camera_service import ServedCamera
     from dpsplit.protocol.identity import Role
 

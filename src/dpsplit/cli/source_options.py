@@ -9,7 +9,7 @@ import typer
 from dpsplit.common.errors import InvalidInputError
 
 if TYPE_CHECKING:
-    from dpsplit.camera.video import VideoSource
+    from dpsplit.device.source.video import VideoSource
 
 SourceArgument = Annotated[
     str,
@@ -41,7 +41,7 @@ def parse_source_argument(text: str) -> "VideoSource":
         import setproctitle
 
         setproctitle.setproctitle(" ".join("URL" if "://" in argument else argument for argument in sys.argv))
-    from dpsplit.camera.video import parse_source
+    from dpsplit.device.source.video import parse_source
 
     return parse_source(text)
 

@@ -5,21 +5,21 @@ A server can time the pixel work of such a device, so a real camera uses `Camera
 
 from collections.abc import Callable
 
-from dpsplit.camera.slot_plan import Slot
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.graphs import Graphs, load_graphs
 from dpsplit.detector.model import Model
 from dpsplit.detector.view import CameraView
-from dpsplit.device.driver import CallAt, lock_device_key
-from dpsplit.device.frame_processor import FrameProcessor
+from dpsplit.device.camera.frame_processor import FrameProcessor
+from dpsplit.device.camera.model_work import ModelWork, UpdateRunner
+from dpsplit.device.camera.network_selector import NetworkSelector
+from dpsplit.device.camera.result_queue import ResultQueue
 from dpsplit.device.frames import Camera, DetectionResult, Frame
+from dpsplit.device.link.driver import CallAt, lock_device_key
+from dpsplit.device.link.models import load_first_model
+from dpsplit.device.link.slot_runner import LinkPort, SlotRunner
+from dpsplit.device.link.slot_schedules import LiveSlots
 from dpsplit.device.link_messages import PlanSlots, SlotStarted
-from dpsplit.device.model_work import ModelWork, UpdateRunner
-from dpsplit.device.models import load_first_model
-from dpsplit.device.network_selector import NetworkSelector
-from dpsplit.device.result_queue import ResultQueue
-from dpsplit.device.slot_runner import LinkPort, SlotRunner
-from dpsplit.device.slot_schedules import LiveSlots
+from dpsplit.device.source.slot_plan import Slot
 from dpsplit.device.transitions import DeliverResult
 from dpsplit.transport.runtime import Runtime
 

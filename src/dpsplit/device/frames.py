@@ -10,11 +10,11 @@ from typing import Any, Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.camera.video_schedule import FramePlan, SlotAssignment
 from dpsplit.common.version import get_software_version
 from dpsplit.configuration.privacy import PrivacySettings
 from dpsplit.detector.spec import NetworkChoice
 from dpsplit.detector.view import CameraView
+from dpsplit.device.source.video_schedule import FramePlan, SlotAssignment
 from dpsplit.privacy.guarantees import APPEARANCE_DURATION_S, compute_limits
 from dpsplit.protocol.account_messages import CameraSettings
 from dpsplit.protocol.messages import CameraDescription

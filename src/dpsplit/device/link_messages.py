@@ -6,9 +6,9 @@ import numpy as np
 from msgspec import Struct, structs
 from numpy.typing import NDArray
 
-from dpsplit.camera.slot_plan import Slot
 from dpsplit.common.errors import DpsplitError
 from dpsplit.detector.model import Model
+from dpsplit.device.source.slot_plan import Slot
 from dpsplit.device.transitions import DeliverResult
 from dpsplit.privacy.emission import EmittedObjects
 from dpsplit.privacy.update_mechanism import UpdateMechanism

@@ -7,8 +7,8 @@ from typing import TypeAlias
 from msgspec import Struct
 
 from dpsplit.common.events import Event
-from dpsplit.device.edge_trial import State
 from dpsplit.device.frames import Reason
+from dpsplit.device.link.edge_trial import State
 from dpsplit.privacy.layout import ReleaseLayout
 from dpsplit.privacy.release import CleanCells
 from dpsplit.protocol.budget_messages import ReserveBudgetRequest, ReserveBudgetResponse

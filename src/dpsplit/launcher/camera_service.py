@@ -10,14 +10,14 @@ from concurrent.futures import Future
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
-from dpsplit.camera.reconnection import ReconnectionBackoff
-from dpsplit.camera.source import TruncatedRecordingError, parse_source
 from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.common.parallel import count_cores
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.cameras import CameraSettings
-from dpsplit.device.link_connection import LinkConnection, run_with_link
-from dpsplit.device.video_pipeline import StaleJobError, VideoJob, VideoPipeline, open_source
+from dpsplit.device.camera.link_connection import LinkConnection, run_with_link
+from dpsplit.device.camera.video_pipeline import StaleJobError, VideoJob, VideoPipeline, open_source
+from dpsplit.device.source.reconnection import ReconnectionBackoff
+from dpsplit.device.source.source import TruncatedRecordingError, parse_source
 from dpsplit.launcher.device_runtime import open_device_runtime
 
 ResultT = TypeVar("ResultT")

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.configuration.deployment import Configuration, load_configuration
-from dpsplit.device.warp_secret import derive_warp_secret, load_temporary_warp_secret
+from dpsplit.device.camera.warp_secret import derive_warp_secret, load_temporary_warp_secret
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime
 

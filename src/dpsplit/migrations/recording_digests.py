@@ -4,10 +4,10 @@ import hashlib
 
 from av.video.reformatter import VideoReformatter
 
-from dpsplit.camera.containers import decode_frames, open_stream
-from dpsplit.camera.file_source import combine_first_digests
-from dpsplit.camera.picture import convert_to_rgb
-from dpsplit.camera.source import VideoSource
+from dpsplit.device.source.containers import decode_frames, open_stream
+from dpsplit.device.source.file_source import combine_first_digests
+from dpsplit.device.source.picture import convert_to_rgb
+from dpsplit.device.source.source import VideoSource
 
 
 def compute_rgb_digest(source: VideoSource) -> bytes:

@@ -8,13 +8,13 @@ from pathlib import Path
 
 from PIL import Image
 
-from dpsplit.camera.video import VideoSource, probe_source, read_frames
-from dpsplit.camera.video_schedule import plan_frames
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.parallel import ProgressCallback, map_in_processes
 from dpsplit.datasets.dataset import Dataset, ImageSequence
 from dpsplit.datasets.labelled_images import LabelledImage, read_image
 from dpsplit.detector.frames import FRAME_RATE_HZ
+from dpsplit.device.source.video import VideoSource, probe_source, read_frames
+from dpsplit.device.source.video_schedule import plan_frames
 from dpsplit.pretraining import teacher
 from dpsplit.scenes.sprites import CLASS_NAMES
 

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from dpsplit.common.errors import DpsplitError
 from dpsplit.configuration.endpoints import Endpoint
-from dpsplit.device.driver import CallAt
+from dpsplit.device.link.driver import CallAt
 from dpsplit.protocol import budget_messages, edge_messages, fleet_statement, messages, replay_messages, round_messages
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import SessionTicket

@@ -21,15 +21,16 @@ from numpy.typing import NDArray
 from dpsplit.clients.model_file import MODEL_FILE_NAME, ModelFileWriter, StoredModel
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.files import get_temporary_path, write_file_atomically
-from dpsplit.device import edge_link, link_messages
-from dpsplit.device.driver import Driver, lock_device_key
+from dpsplit.device import link_messages
+from dpsplit.device.camera.model_work import UpdateRunner
 from dpsplit.device.events import ModelFileWritten
 from dpsplit.device.frames import Camera, Reason
-from dpsplit.device.model_work import UpdateRunner
-from dpsplit.device.models import load_first_model
-from dpsplit.device.pending_slot import PendingSlot
-from dpsplit.device.state_machine import DeviceStateMachine
-from dpsplit.device.training_data import TrainingFrame, UpdateSource
+from dpsplit.device.link import edge_link
+from dpsplit.device.link.driver import Driver, lock_device_key
+from dpsplit.device.link.models import load_first_model
+from dpsplit.device.link.pending_slot import PendingSlot
+from dpsplit.device.link.state_machine import DeviceStateMachine
+from dpsplit.device.training.training_data import TrainingFrame, UpdateSource
 from dpsplit.device.transitions import Action, DeliverResult, Input, ReportStatement
 from dpsplit.flat_objects import ArrayOf, FlatObject, declare_fields
 from dpsplit.protocol.codec import encode_message

@@ -22,12 +22,12 @@ from dpsplit.detector.frames import Pixels
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_initial_model
 from dpsplit.detector.view import CameraView
-from dpsplit.device.budget import STEADY_AGE_S
+from dpsplit.device.camera.network_selector import NetworkSelector
 from dpsplit.device.device import Device
-from dpsplit.device.driver import Driver
 from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
-from dpsplit.device.network_selector import NetworkSelector
-from dpsplit.device.training_data import UpdateSource
+from dpsplit.device.link.budget import STEADY_AGE_S
+from dpsplit.device.link.driver import Driver
+from dpsplit.device.training.training_data import UpdateSource
 from dpsplit.launcher import roles
 from dpsplit.launcher.initialization import OPERATOR_NAME
 from dpsplit.privacy.emission import EmittedObjects

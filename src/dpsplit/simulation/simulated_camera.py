@@ -7,11 +7,11 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from dpsplit.camera.video_schedule import SlotAssignment
 from dpsplit.detector.frames import FRAME_RATE_HZ
 from dpsplit.device.device import RELEASE_WAIT_S
 from dpsplit.device.frames import Frame
-from dpsplit.device.offload_queue import REPLY_TIMEOUT_S
+from dpsplit.device.link.offload_queue import REPLY_TIMEOUT_S
+from dpsplit.device.source.video_schedule import SlotAssignment
 from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.frame_bank import BankCamera
 from dpsplit.simulation.recorder import Recorder

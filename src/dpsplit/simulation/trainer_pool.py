@@ -27,7 +27,7 @@ from dpsplit.common.parallel import count_cores
 from dpsplit.detector.frames import Boxes, Pixels
 from dpsplit.detector.model import Model, load_model
 from dpsplit.detector.view import expand_frame
-from dpsplit.device.training_data import TrainingFrame, UpdateSource
+from dpsplit.device.training.training_data import TrainingFrame, UpdateSource
 from dpsplit.privacy.update_mechanism import UpdateMechanism
 from dpsplit.protocol.codec import encode_message
 

@@ -6,8 +6,8 @@ from dpsplit.detector.replies import get_activity
 from dpsplit.device.device import RELEASE_WAIT_S
 from dpsplit.device.events import CostChosen, StatusObserved
 from dpsplit.device.frames import Reason
-from dpsplit.device.overload_backoff import MAX_RECOVERY_S
-from dpsplit.device.state_machine import MAX_SLOT_DELAY_S
+from dpsplit.device.link.overload_backoff import MAX_RECOVERY_S
+from dpsplit.device.link.state_machine import MAX_SLOT_DELAY_S
 from dpsplit.privacy.controller import NoiseController
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.layout import get_layout
