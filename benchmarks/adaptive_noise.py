@@ -10,6 +10,9 @@ import json
 from pathlib import Path
 
 from dpsplit.common.parallel import map_in_processes
+from dpsplit.counts.tracking.head import Head, compile_head
+from dpsplit.counts.tracking.records import TrackedFrames
+from dpsplit.counts.tracking.scene_states import CLEAR
 from dpsplit.detector.emission import select_cells
 from dpsplit.detector.model import load_initial_model
 from dpsplit.detector.replies import get_activity
@@ -21,9 +24,6 @@ from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, PROFILE_EPSILONS, Profile, get_profile
 from dpsplit.privacy.release import create_release
 from dpsplit.privacy.spending import TokenBucket
-from dpsplit.tracking.head import Head, compile_head
-from dpsplit.tracking.records import TrackedFrames
-from dpsplit.tracking.scene_states import CLEAR
 
 import numpy as np
 

@@ -20,7 +20,7 @@ from typing import Any
 
 from dpsplit.cli.main import app
 from dpsplit.configuration.deployment import load_configuration
-from dpsplit.feed.database import FILE_NAME
+from dpsplit.counts.feed.database import FILE_NAME
 from dpsplit.pki.authority import generate_tls_key
 from dpsplit.protocol.identity import Role, build_subject
 from dpsplit.simulation.feed_observer import LAYOUT

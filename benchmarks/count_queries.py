@@ -24,16 +24,16 @@ from typing import Any, NamedTuple
 
 from dpsplit.administration.operator_client import Enrollment, open_operator_client
 from dpsplit.configuration.deployment import load_configuration
-from dpsplit.feed import count_records, count_tables, database
-from dpsplit.feed.count_queries import MinuteReader
-from dpsplit.feed.count_writer import CountWriter
-from dpsplit.feed.hourly import engine, files
-from dpsplit.feed.hourly.plans import plan_minutes
-from dpsplit.feed.hourly.writer import FileBuilder, write_files
+from dpsplit.counts.feed import count_records, count_tables, database
+from dpsplit.counts.feed.count_queries import MinuteReader
+from dpsplit.counts.feed.count_writer import CountWriter
+from dpsplit.counts.feed.hourly import engine, files
+from dpsplit.counts.feed.hourly.plans import plan_minutes
+from dpsplit.counts.feed.hourly.writer import FileBuilder, write_files
+from dpsplit.counts.queries.api.server import run_api
+from dpsplit.counts.queries.cameras import apply_layouts
 from dpsplit.launcher.processes import Launcher
 from dpsplit.launcher.roles import ServerProgram
-from dpsplit.monitoring.api.server import run_api
-from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.count_sums import OBJECT_TICKS_PER_S, Measures, SeriesKey, SeriesSums

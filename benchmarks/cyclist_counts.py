@@ -9,14 +9,14 @@ import json
 from pathlib import Path
 
 from dpsplit.common.parallel import map_in_processes
+from dpsplit.counts.tracking.counting import TrackCounter
+from dpsplit.counts.tracking.head import compile_head
+from dpsplit.counts.tracking.scene_states import CLEAR
 from dpsplit.detector.model import load_initial_model
 from dpsplit.detector.spec import ModelSpec
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
 from dpsplit.protocol.count_messages import TRACK_EVENT
 from dpsplit.scenes.sprites import CLASS_NAMES
-from dpsplit.tracking.counting import TrackCounter
-from dpsplit.tracking.head import compile_head
-from dpsplit.tracking.scene_states import CLEAR
 
 import numpy as np
 

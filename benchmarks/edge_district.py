@@ -17,10 +17,10 @@ import time
 from pathlib import Path
 
 from dpsplit.aggregation.masking import VerifiedRound
-from dpsplit.clients.feed_client import call_feed_service
+from dpsplit.counts.clients.feed_client import call_feed_service
+from dpsplit.counts.queries.cameras import apply_layouts
 from dpsplit.launcher.initialization import OPERATOR_NAME
 from dpsplit.launcher.roles import run_until_terminated
-from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
 from dpsplit.pki.enrollment import build_default_plan, enroll_local_devices
 from dpsplit.protocol import round_messages

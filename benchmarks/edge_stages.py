@@ -11,9 +11,9 @@ import json
 import socket
 import time
 
+from dpsplit.counts.reporting.exchange import FeedCommand, LayoutUpdate
 from dpsplit.edge import batch_cipher, worker_messages
 from dpsplit.edge.batch_socket import MessageBuffers
-from dpsplit.edge.reporting.exchange import FeedCommand, LayoutUpdate
 from dpsplit.edge.worker import Worker
 from dpsplit.protocol import datagrams
 from dpsplit.protocol.codec import encode_message

@@ -25,25 +25,25 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from dpsplit.clients.feed_client import call_any_service
-from dpsplit.clients.sum_client import fetch_group_sums
 from dpsplit.common.errors import UnavailableError
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.configuration.endpoints import get_partition
-from dpsplit.edge.reporting.exchange import Crossing, FeedCommand, FeedOutput, Occupancy, StreamSummary
-from dpsplit.edge.reporting.layout_copy import LayoutCopy
-from dpsplit.edge.reporting.report_builder import ReportBuilder
-from dpsplit.edge.reporting.report_log import ReportLog
-from dpsplit.feed import count_records, database
-from dpsplit.feed.count_writer import CountWriter
-from dpsplit.feed.hourly.files import FileKey, list_shards
-from dpsplit.feed.hourly.writer import write_files
-from dpsplit.feed.layout_supply import MAX_BROADCAST_CAMERA_COUNT
+from dpsplit.counts.clients.feed_client import call_any_service
+from dpsplit.counts.clients.sum_client import fetch_group_sums
+from dpsplit.counts.feed import count_records, database
+from dpsplit.counts.feed.count_writer import CountWriter
+from dpsplit.counts.feed.hourly.files import FileKey, list_shards
+from dpsplit.counts.feed.hourly.writer import write_files
+from dpsplit.counts.feed.layout_supply import MAX_BROADCAST_CAMERA_COUNT
+from dpsplit.counts.queries.cameras import apply_layouts
+from dpsplit.counts.reporting.exchange import Crossing, FeedCommand, FeedOutput, Occupancy, StreamSummary
+from dpsplit.counts.reporting.layout_copy import LayoutCopy
+from dpsplit.counts.reporting.report_builder import ReportBuilder
+from dpsplit.counts.reporting.report_log import ReportLog
 from dpsplit.launcher.initialization import build_deployment_table
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.launcher.roles import raise_open_file_limit
-from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.camera_layout import CameraLayout, Line
 from dpsplit.protocol.codec import decode_message, encode_message

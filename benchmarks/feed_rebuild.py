@@ -19,10 +19,10 @@ from typing import Any
 from dpsplit.common.errors import UnavailableError
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.configuration.endpoints import Endpoint
-from dpsplit.feed import count_records, database
-from dpsplit.feed.count_writer import CountWriter
+from dpsplit.counts.feed import count_records, database
+from dpsplit.counts.feed.count_writer import CountWriter
+from dpsplit.counts.queries.cameras import apply_layouts
 from dpsplit.launcher.initialization import build_deployment_table
-from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.control_room_messages import QUERY_COUNTS, CountsRequest
 from dpsplit.protocol.identity import Role

@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from dpsplit.configuration.deployment import load_configuration
-from dpsplit.monitoring.cameras import fetch_cameras
+from dpsplit.counts.queries.cameras import fetch_cameras
 from dpsplit.protocol.control_room_messages import CamerasRequest, CameraStatus
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation.fleet import Fleet

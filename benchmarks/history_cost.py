@@ -19,7 +19,7 @@ import numpy as np
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
 from dpsplit.common.parallel import count_cores
-from dpsplit.feed.events import CrossingsStored
+from dpsplit.counts.feed.events import CrossingsStored
 from dpsplit.protocol import count_messages
 from dpsplit.simulation import recorder, recorder_network
 from dpsplit.simulation.checker import feed

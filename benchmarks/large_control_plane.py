@@ -26,10 +26,10 @@ from pathlib import Path
 
 from dpsplit.administration.operator_client import Enrollment
 from dpsplit.common.errors import UnavailableError
+from dpsplit.counts.queries.cameras import format_layout_file
 from dpsplit.launcher.feed_setup import build_feed_service_table
 from dpsplit.launcher.initialization import OPERATOR_NAME, initialize_deployment
 from dpsplit.launcher.local_configuration import build_local_table
-from dpsplit.monitoring.cameras import format_layout_file
 from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.protocol import budget_messages, datagram_calls
 from dpsplit.protocol.account_messages import CameraSettings

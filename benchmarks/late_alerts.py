@@ -26,8 +26,8 @@ from pathlib import Path
 
 from dpsplit.common.parallel import map_in_processes
 from dpsplit.configuration.deployment import load_configuration
-from dpsplit.feed.cameras import LATE_KINDS
-from dpsplit.monitoring.cameras import fetch_cameras
+from dpsplit.counts.feed.cameras import LATE_KINDS
+from dpsplit.counts.queries.cameras import fetch_cameras
 from dpsplit.protocol.control_room_messages import CamerasRequest
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime

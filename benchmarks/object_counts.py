@@ -13,17 +13,17 @@ import json
 from pathlib import Path
 
 from dpsplit.common.parallel import map_in_processes
+from dpsplit.counts.reporting.worker_feed import TAKEOVER_DELAY_S
+from dpsplit.counts.tracking.counting import TrackCounter
+from dpsplit.counts.tracking.head import compile_head
+from dpsplit.counts.tracking.records import MIN_COUNTED_SCORE, TrackedFrames
+from dpsplit.counts.tracking.scene_states import CLEAR
 from dpsplit.detector.model import load_initial_model
 from dpsplit.detector.spec import ModelSpec
-from dpsplit.edge.reporting.worker_feed import TAKEOVER_DELAY_S
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
 from dpsplit.protocol.camera_layout import CameraLayout, Zone
 from dpsplit.protocol.count_messages import MOVEMENT_EVENT, TRACK_EVENT, VISIT_EVENT
 from dpsplit.scenes.sprites import CLASS_NAMES
-from dpsplit.tracking.counting import TrackCounter
-from dpsplit.tracking.head import compile_head
-from dpsplit.tracking.records import MIN_COUNTED_SCORE, TrackedFrames
-from dpsplit.tracking.scene_states import CLEAR
 
 import numpy as np
 

@@ -15,13 +15,13 @@ from pathlib import Path
 from typing import Any
 
 from dpsplit.configuration.deployment import load_configuration
-from dpsplit.feed import count_records, database
-from dpsplit.feed.count_writer import CountWriter
-from dpsplit.feed.hourly.engine import quote_text
+from dpsplit.counts.feed import count_records, database
+from dpsplit.counts.feed.count_writer import CountWriter
+from dpsplit.counts.feed.hourly.engine import quote_text
+from dpsplit.counts.queries.api.server import run_api
+from dpsplit.counts.queries.positions.map_cells import Grid
 from dpsplit.launcher.processes import Launcher
 from dpsplit.launcher.roles import ServerProgram
-from dpsplit.monitoring.api.server import run_api
-from dpsplit.monitoring.positions.map_cells import Grid
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.identity import Role
 from dpsplit.scenes.sprites import CLASS_NAMES

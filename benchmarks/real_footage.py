@@ -17,9 +17,9 @@ from pathlib import Path
 from typing import NamedTuple
 
 from dpsplit.common.parallel import count_cores
+from dpsplit.counts.tracking.records import MIN_COUNTED_SCORE
 from dpsplit.detector.metrics import compute_accuracy
 from dpsplit.scenes.sprites import CLASS_NAMES
-from dpsplit.tracking.records import MIN_COUNTED_SCORE
 
 import av
 import numpy as np

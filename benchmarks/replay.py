@@ -6,6 +6,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from dpsplit.common.parallel import map_in_processes
+from dpsplit.counts.tracking.counting import TrackCounter
+from dpsplit.counts.tracking.records import TrackedFrames
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.emission import Observation
 from dpsplit.detector.frames import Letterbox
@@ -20,8 +22,6 @@ from dpsplit.evaluation.footage import build_footage_view
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.scenes.clips import SceneSettings, render_clip
 from dpsplit.scenes.street.scene import StreetScene
-from dpsplit.tracking.counting import TrackCounter
-from dpsplit.tracking.records import TrackedFrames
 
 import numba
 import numpy as np

@@ -11,12 +11,12 @@ import sys
 from pathlib import Path
 
 from dpsplit.common.parallel import map_in_processes
+from dpsplit.counts.tracking.head import compile_head
+from dpsplit.counts.tracking.scene_states import SLOW_BOARD
 from dpsplit.detector.boxes import compute_local_boxes
 from dpsplit.detector.model import Model, load_initial_model
 from dpsplit.evaluation.pipeline import release_observations, track_payloads
 from dpsplit.privacy.accounting import COST_PER_EPSILON
-from dpsplit.tracking.head import compile_head
-from dpsplit.tracking.scene_states import SLOW_BOARD
 
 import numpy as np
 

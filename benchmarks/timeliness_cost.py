@@ -9,10 +9,10 @@ import itertools
 import json
 import time
 
-from dpsplit.edge.reporting.session_outcomes import SessionOutcomes
-from dpsplit.edge.reporting.stream_totals import TOTALS_DTYPE
+from dpsplit.counts.feed.cameras import CameraTable
+from dpsplit.counts.reporting.session_outcomes import SessionOutcomes
+from dpsplit.counts.reporting.stream_totals import TOTALS_DTYPE
 from dpsplit.edge.sessions import SessionTable
-from dpsplit.feed.cameras import CameraTable
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.feed_messages import LIVENESS_INTERVAL_S, StreamLiveness
 from dpsplit.protocol.timeliness import Timeliness

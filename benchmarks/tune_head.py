@@ -9,13 +9,13 @@ import sys
 from pathlib import Path
 
 from dpsplit.common.parallel import map_in_processes
+from dpsplit.counts.tracking.head import compile_head
 from dpsplit.detector import replies
 from dpsplit.detector.head_settings import HeadSettings
 from dpsplit.detector.model import load_initial_model
 from dpsplit.detector.spec import ModelSpec
 from dpsplit.evaluation.pipeline import Payloads, release_observations, track_payloads
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
-from dpsplit.tracking.head import compile_head
 
 import cma
 import msgspec

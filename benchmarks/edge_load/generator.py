@@ -103,7 +103,7 @@ def map_on_cores(function: Callable, arguments: tuple, device_count: int, cores:
             "dpsplit.launcher.initialization",
             "dpsplit.launcher.processes",
             "dpsplit.evaluation.footage",
-            "dpsplit.tracking.head",
+            "dpsplit.counts.tracking.head",
         ]
     )
     with context.Manager() as manager, ProcessPoolExecutor(len(cores), context) as executor:

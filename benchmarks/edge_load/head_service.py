@@ -1,5 +1,6 @@
 """The product's head without its transport and its feed, for the competing servers."""
 
+from dpsplit.counts.tracking.head import Head, compile_head
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.protocol.datagrams import (
     MAX_SESSION_COUNT,
@@ -10,7 +11,6 @@ from dpsplit.protocol.datagrams import (
     RequestHeader,
     Status,
 )
-from dpsplit.tracking.head import Head, compile_head
 
 from edge_load.workload import REORDERED_KIND, reset_session, run_head
 

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from dpsplit.common.parallel import map_in_processes
+from dpsplit.counts.tracking.head import Head, compile_head
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.emission import Observation, select_cells
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_RATE_HZ, FRAME_WIDTH, Letterbox
@@ -24,7 +25,6 @@ from dpsplit.protocol.camera_layout import CameraLayout, Line, Zone
 from dpsplit.protocol.datagrams import Kind, RequestHeader, get_digest_prefix
 from dpsplit.protocol.messages import CameraDescription
 from dpsplit.scenes.clips import SceneSettings, render_clip
-from dpsplit.tracking.head import Head, compile_head
 
 import numpy as np
 

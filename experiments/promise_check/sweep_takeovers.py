@@ -13,9 +13,9 @@ from typing import NamedTuple
 
 import numpy as np
 
+from dpsplit.counts.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate, Releases
+from dpsplit.counts.reporting.worker_feed import WorkerFeed
 from dpsplit.detector.spec import DEFAULT_LOG_ASPECTS, ModelSpec
-from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate, Releases
-from dpsplit.edge.reporting.worker_feed import WorkerFeed
 from dpsplit.privacy.emission import Observation, select_cells
 from dpsplit.privacy.release import create_release
 from dpsplit.protocol.camera_layout import CameraLayout, Line

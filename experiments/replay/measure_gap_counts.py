@@ -15,15 +15,15 @@ import numpy as np
 from msgspec import structs
 from replay import load_recordings
 
+from dpsplit.counts.feed.crossing_claims import CrossingClaims
+from dpsplit.counts.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate, Releases, SegmentJob
+from dpsplit.counts.reporting.report_builder import ReportBuilder
+from dpsplit.counts.reporting.segment_tracker import SegmentTracker
+from dpsplit.counts.reporting.worker_feed import WorkerFeed
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.device.link import release_log
 from dpsplit.device.link.pending_slot import PendingSlot
-from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate, Releases, SegmentJob
-from dpsplit.edge.reporting.report_builder import ReportBuilder
-from dpsplit.edge.reporting.segment_tracker import SegmentTracker
-from dpsplit.edge.reporting.worker_feed import WorkerFeed
 from dpsplit.evaluation.pipeline import release_observations
-from dpsplit.feed.crossing_claims import CrossingClaims
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.count_messages import get_shape_names
 from dpsplit.protocol.messages import CameraDescription

@@ -5,7 +5,7 @@ import pytest
 from dpsplit.administration.backup_file import read_header, restore_counts
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.configuration.endpoints import FeedServiceEndpoint
-from dpsplit.feed import database
+from dpsplit.counts.feed import database
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.protocol.identity import Role
 from dpsplit.store.interface import Transaction

@@ -5,10 +5,10 @@ import tomllib
 import pytest
 import tomli_w
 
+from dpsplit.counts.feed import camera_setups
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.device.link.models import load_first_model
-from dpsplit.feed import camera_setups
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.health_messages import GET_HEALTH

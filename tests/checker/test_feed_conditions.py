@@ -5,10 +5,10 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from dpsplit.edge.reporting.edge_feed import CrossingsFound
-from dpsplit.edge.reporting.exchange import Crossing
-from dpsplit.edge.reporting.report_builder import ReportBuilder
-from dpsplit.feed.events import CrossingsStored
+from dpsplit.counts.feed.events import CrossingsStored
+from dpsplit.counts.reporting.edge_feed import CrossingsFound
+from dpsplit.counts.reporting.exchange import Crossing
+from dpsplit.counts.reporting.report_builder import ReportBuilder
 from dpsplit.protocol.control_room_messages import CountSeries
 from dpsplit.protocol.count_messages import ShapeNames
 from dpsplit.simulation.checker import feed

@@ -4,12 +4,12 @@ import numpy as np
 import pytest
 from msgspec import structs
 
+from dpsplit.counts.feed.events import CrossingsStored
+from dpsplit.counts.reporting.edge_feed import SegmentCounted
+from dpsplit.counts.reporting.exchange import Crossing
+from dpsplit.counts.reporting.report_builder import ReportBuilder
 from dpsplit.device.device import RELEASE_WAIT_S
 from dpsplit.device.frames import Reason
-from dpsplit.edge.reporting.edge_feed import SegmentCounted
-from dpsplit.edge.reporting.exchange import Crossing
-from dpsplit.edge.reporting.report_builder import ReportBuilder
-from dpsplit.feed.events import CrossingsStored
 from dpsplit.privacy.release import create_release
 from dpsplit.protocol.budget_messages import Grant
 from dpsplit.protocol.count_messages import REPLAY_EPOCH, ShapeNames

@@ -5,7 +5,7 @@ import os
 import pytest
 
 from dpsplit.common.files import write_file_atomically
-from dpsplit.feed import database
+from dpsplit.counts.feed import database
 from dpsplit.launcher.local_configuration import build_local_table, parse_table
 from dpsplit.pki import certificate_requests
 from dpsplit.protocol.identity import Role

@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from dpsplit.monitoring.group_comparison import build_boundaries, compare_cohorts
+from dpsplit.counts.queries.group_comparison import build_boundaries, compare_cohorts
 from dpsplit.protocol.identity import Role
 from tests.support.control_room import DEFAULT_ROLES, ControlRoom, poll_until
 from tests.support.feed import WALK, ScriptedWorker

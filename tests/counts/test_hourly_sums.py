@@ -12,13 +12,13 @@ import duckdb
 import pytest
 
 from dpsplit.common.errors import DpsplitError, InvalidInputError
-from dpsplit.feed import database, group_queries, group_workers
-from dpsplit.feed.count_queries import query_counts
-from dpsplit.feed.hourly import files, transfers
-from dpsplit.feed.hourly.files import FileKey, HourlyDirectory
-from dpsplit.feed.hourly.plans import plan_query
-from dpsplit.feed.hourly.writer import write_files
-from dpsplit.monitoring.counts import build_boundaries
+from dpsplit.counts.feed import database, group_queries, group_workers
+from dpsplit.counts.feed.count_queries import query_counts
+from dpsplit.counts.feed.hourly import files, transfers
+from dpsplit.counts.feed.hourly.files import FileKey, HourlyDirectory
+from dpsplit.counts.feed.hourly.plans import plan_query
+from dpsplit.counts.feed.hourly.writer import write_files
+from dpsplit.counts.queries.counts import build_boundaries
 from dpsplit.protocol.control_room_messages import CountsRequest
 from dpsplit.protocol.count_sums import SeriesKey, add_group_sums, build_series
 from dpsplit.protocol.partitions import ALL_CAMERAS, Partition

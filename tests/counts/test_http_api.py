@@ -13,9 +13,9 @@ import pytest
 from dpsplit.administration import api_tokens
 from dpsplit.administration.operator_client import open_operator_client
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
-from dpsplit.feed.api_tokens import check_api_token
-from dpsplit.monitoring import count_reports
-from dpsplit.monitoring.api.server import build_tls_context, run_api
+from dpsplit.counts.feed.api_tokens import check_api_token
+from dpsplit.counts.queries import count_reports
+from dpsplit.counts.queries.api.server import build_tls_context, run_api
 from dpsplit.protocol.control_room_messages import compute_token_digest
 from dpsplit.protocol.identity import Role
 from tests.support.backups import create_backup, replace_store

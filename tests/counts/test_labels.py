@@ -5,8 +5,8 @@ import pytest
 
 from dpsplit.administration.label_changes import set_labels
 from dpsplit.administration.operator_client import open_operator_client
-from dpsplit.clients.label_client import LabelReader, LabelTable, parse_selector
 from dpsplit.common.errors import InvalidInputError
+from dpsplit.counts.clients.label_client import LabelReader, LabelTable, parse_selector
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.labels import decompress_labels
 from dpsplit.store.label_records import EMPTY_SNAPSHOT, read_label_snapshot

@@ -11,10 +11,10 @@ import pandas as pd
 import pytest
 from playwright.async_api import expect
 
-from dpsplit.feed import count_records, database, minute_queries
-from dpsplit.feed.count_writer import CountWriter
-from dpsplit.monitoring.positions.day_files import FIX_DTYPE
-from dpsplit.monitoring.positions.map_cells import NO_CELL, Grid
+from dpsplit.counts.feed import count_records, database, minute_queries
+from dpsplit.counts.feed.count_writer import CountWriter
+from dpsplit.counts.queries.positions.day_files import FIX_DTYPE
+from dpsplit.counts.queries.positions.map_cells import NO_CELL, Grid
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.count_messages import ShapeNames
 from dpsplit.protocol.identity import Role
@@ -90,7 +90,7 @@ def store_tracks(connection, device_ids):
 
 def test_pages_of_minutes_cover_each_camera_once(tmp_path, monkeypatch):
     monkeypatch.setattr(minute_queries, "_PAGE_VALUE_COUNT", 1)
-    monkeypatch.setattr("dpsplit.feed.count_queries._BATCH_CAMERA_HOUR_COUNT", 3)
+    monkeypatch.setattr("dpsplit.counts.feed.count_queries._BATCH_CAMERA_HOUR_COUNT", 3)
     device_ids, pages = list(CYCLIST_COUNTS), []
     with database.open_writer(tmp_path / database.FILE_NAME) as connection:
         store_tracks(connection, device_ids)

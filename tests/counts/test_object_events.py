@@ -6,20 +6,20 @@ import time
 
 import pytest
 
-from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate
-from dpsplit.edge.reporting.report_builder import ReportBuilder
-from dpsplit.feed import count_records, database
-from dpsplit.feed.count_queries import query_counts
-from dpsplit.feed.hourly import files
-from dpsplit.feed.hourly.writer import write_files
-from dpsplit.monitoring.cameras import apply_layouts
+from dpsplit.counts.feed import count_records, database
+from dpsplit.counts.feed.count_queries import query_counts
+from dpsplit.counts.feed.hourly import files
+from dpsplit.counts.feed.hourly.writer import write_files
+from dpsplit.counts.queries.cameras import apply_layouts
+from dpsplit.counts.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate
+from dpsplit.counts.reporting.report_builder import ReportBuilder
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.camera_layout import MAX_LINE_COUNT, MAX_ZONE_COUNT, CameraLayout, Line
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.control_room_messages import CountsRequest
 from dpsplit.protocol.count_messages import NumberedReport, ShapeNames, compress_report
 from dpsplit.protocol.partitions import ALL_CAMERAS
-from tests.feed.test_state import START_MINUTE, Service
+from tests.counts.feed.test_state import START_MINUTE, Service
 from tests.support.control_room import ControlRoom, poll_until
 from tests.support.feed import FPS, LAYOUT, WALK, ScriptedWorker
 from tests.support.open_bugs import OpenBugError, expect_open_bug

@@ -6,8 +6,8 @@ import zoneinfo
 import pytest
 
 from dpsplit.common.errors import DpsplitError, InvalidInputError
-from dpsplit.monitoring.positions import day_files
-from dpsplit.monitoring.positions.csv_import import FileFormat, import_positions
+from dpsplit.counts.queries.positions import day_files
+from dpsplit.counts.queries.positions.csv_import import FileFormat, import_positions
 
 DAY = 20_484  # 2026-01-31
 NOW_S = 86400 * (DAY + 365)

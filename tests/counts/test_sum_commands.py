@@ -7,12 +7,12 @@ import zipfile
 import pytest
 
 from dpsplit.common.child_process import compute_in_child
-from dpsplit.feed import database
-from dpsplit.feed.hourly import files
-from dpsplit.feed.hourly.writer import write_files
+from dpsplit.counts.feed import database
+from dpsplit.counts.feed.hourly import files
+from dpsplit.counts.feed.hourly.writer import write_files
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.partitions import ALL_CAMERAS
-from tests.feed.test_partition_faults import HALVES, remove_service
+from tests.counts.feed.test_partition_faults import HALVES, remove_service
 from tests.support.control_room import ControlRoom, poll_until
 from tests.support.deployment import wait_until
 from tests.support.stored_counts import DEVICE_IDS, START_MINUTE, store_fleet_counts

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 from PIL import Image, ImageDraw
 
+from dpsplit.counts.reporting.edge_feed import _MAX_MOVE_DURATION_S
 from dpsplit.detector.frames import INPUT_SHAPE, Letterbox
 from dpsplit.detector.view import CameraView, expand_frame
 from dpsplit.detector.view_state import ViewMonitor
-from dpsplit.edge.reporting.edge_feed import _MAX_MOVE_DURATION_S
 from dpsplit.scenes.clips import SceneSettings, render_clip
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 

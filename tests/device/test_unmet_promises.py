@@ -21,10 +21,10 @@ from dpsplit.privacy.profiles import get_profile
 from dpsplit.scenes.clips import SceneSettings, render_clip
 from dpsplit.scenes.street.scene import StreetScene
 from tests.audit.test_attacks import attack_candidates
+from tests.counts.tracking.test_head import send_releases, start_head
 from tests.support.noise import seed_noise
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.video import run_ffmpeg, write_test_pattern
-from tests.tracking.test_head import send_releases, start_head
 
 
 def build_detector():

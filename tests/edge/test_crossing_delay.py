@@ -8,14 +8,14 @@ import msgspec
 import numpy as np
 import pytest
 
+from dpsplit.counts.reporting import edge_feed
+from dpsplit.counts.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate
+from dpsplit.counts.tracking.head import Head
 from dpsplit.detector.frames import Letterbox
-from dpsplit.edge.reporting import edge_feed
-from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.feed_messages import REPORT_INTERVAL_S
-from dpsplit.tracking.head import Head
+from tests.counts.feed.test_state import CLASS_NAMES
 from tests.edge.test_feed_time import START_S, Edge
-from tests.feed.test_state import CLASS_NAMES
 from tests.support.feed import COST, FIXED_CAMERA, LAYOUT, SPEC, WALK, ScriptedWorker, build_boxes, build_payload
 from tests.support.reports import build_crossing
 

@@ -9,10 +9,11 @@ import numpy as np
 import pytest
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from dpsplit.counts.reporting.exchange import FeedCommand, FeedOutput
+from dpsplit.counts.reporting.worker_feed import WorkerFeed
+from dpsplit.counts.tracking.head import Head
 from dpsplit.detector.frames import Letterbox
 from dpsplit.edge import admission, detection
-from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput
-from dpsplit.edge.reporting.worker_feed import WorkerFeed
 from dpsplit.edge.secure_socket import SecureSocket
 from dpsplit.edge.sessions import SessionTable
 from dpsplit.edge.worker_messages import AddSession, LoadModel
@@ -23,7 +24,6 @@ from dpsplit.protocol.datagrams import Kind, ReplyHeader, RequestHeader, Status
 from dpsplit.protocol.feed_messages import FramePart
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import Signed, Signer
-from dpsplit.tracking.head import Head
 from tests.support import feed
 from tests.support.camera_description import CAMERA
 from tests.support.feed import COST, SPEC, build_boxes

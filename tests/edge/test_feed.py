@@ -4,10 +4,10 @@ import json
 import numpy as np
 import pytest
 
-from dpsplit.edge.reporting.edge_feed import EdgeFeed
+from dpsplit.counts.reporting.edge_feed import EdgeFeed
+from dpsplit.counts.tracking.records import MAX_LAG_FRAME_COUNT
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.protocol.identity import Role
-from dpsplit.tracking.records import MAX_LAG_FRAME_COUNT
 from tests.support.broker import requires_mosquitto, serve_broker, subscribe_to_topic
 from tests.support.control_room import run_in_background
 from tests.support.deployment import Deployment, wait_until

@@ -5,8 +5,8 @@ from types import SimpleNamespace
 import pytest
 
 from dpsplit.configuration.endpoints import Endpoint
-from dpsplit.edge.reporting import edge_feed
-from dpsplit.edge.reporting.exchange import FeedOutput
+from dpsplit.counts.reporting import edge_feed
+from dpsplit.counts.reporting.exchange import FeedOutput
 from dpsplit.protocol.count_messages import (
     TEMPORARY_FLAGS,
     NumberedReport,
@@ -16,7 +16,7 @@ from dpsplit.protocol.count_messages import (
     list_moves,
 )
 from dpsplit.protocol.feed_messages import LivenessResponse
-from tests.feed.test_state import CLASS_NAMES, SHAPE_NAMES, START_MINUTE, open_service
+from tests.counts.feed.test_state import CLASS_NAMES, SHAPE_NAMES, START_MINUTE, open_service
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.reports import build_crossing, build_summary
 

@@ -1,5 +1,5 @@
-from dpsplit.edge.reporting.exchange import Crossing
-from dpsplit.edge.reporting.report_builder import ReportBuilder
+from dpsplit.counts.reporting.exchange import Crossing
+from dpsplit.counts.reporting.report_builder import ReportBuilder
 from dpsplit.protocol.count_messages import CROSSING_DTYPE, STREAM_DTYPE, ShapeNames
 
 

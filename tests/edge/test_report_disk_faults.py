@@ -8,10 +8,10 @@ from pathlib import Path
 import pytest
 
 from dpsplit.common.errors import UnavailableError
-from dpsplit.edge.reporting import report_outbox
-from dpsplit.edge.reporting.report_builder import ReportBuilder
-from dpsplit.edge.reporting.report_log import ReportLog
-from dpsplit.edge.reporting.report_outbox import ReportOutbox
+from dpsplit.counts.reporting import report_outbox
+from dpsplit.counts.reporting.report_builder import ReportBuilder
+from dpsplit.counts.reporting.report_log import ReportLog
+from dpsplit.counts.reporting.report_outbox import ReportOutbox
 from dpsplit.protocol.count_messages import NumberedReport, ReadReportsRequest, ReadReportsResponse, ShapeNames
 from tests.support.deployment import wait_until
 from tests.support.reports import build_crossing

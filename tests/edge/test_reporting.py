@@ -5,9 +5,9 @@ import sqlite3
 import pytest
 
 from dpsplit.common.errors import InvalidInputError, UnavailableError
-from dpsplit.edge.reporting.liveness_queue import LivenessQueue
-from dpsplit.edge.reporting.report_log import FILE_NAME, ReportLog
-from dpsplit.edge.reporting.report_outbox import ReportOutbox
+from dpsplit.counts.reporting.liveness_queue import LivenessQueue
+from dpsplit.counts.reporting.report_log import FILE_NAME, ReportLog
+from dpsplit.counts.reporting.report_outbox import ReportOutbox
 from dpsplit.protocol.count_messages import REPORT_RETENTION_S, NumberedReport, ReadReportsRequest
 from dpsplit.protocol.feed_messages import MAX_REPORT_BYTES
 

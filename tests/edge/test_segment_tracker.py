@@ -6,16 +6,16 @@ import numpy as np
 import pytest
 from msgspec import structs
 
+from dpsplit.counts.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate, Releases, SegmentJob
+from dpsplit.counts.reporting.segment_tracker import SegmentTracker
+from dpsplit.counts.reporting.worker_feed import WorkerFeed
 from dpsplit.device.link.pending_slot import PendingSlot
 from dpsplit.device.link.release_log import ReleaseLog
-from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate, Releases, SegmentJob
-from dpsplit.edge.reporting.segment_tracker import SegmentTracker
-from dpsplit.edge.reporting.worker_feed import WorkerFeed
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.count_messages import NumberedReport, compress_report
 from dpsplit.protocol.feed_messages import LivenessResponse
+from tests.counts.feed.test_state import open_service
 from tests.edge.test_feed_time import SERVICE, START_S, Edge
-from tests.feed.test_state import open_service
 from tests.support.feed import COST, FIXED_CAMERA, FPS, LAYOUT, SPEC, WALK, build_payload
 
 CAMERA = structs.replace(FIXED_CAMERA, replays_gaps=True)

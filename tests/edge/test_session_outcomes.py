@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput
+from dpsplit.counts.reporting.exchange import FeedCommand, FeedOutput
 from dpsplit.edge.sessions import SessionTable
 from dpsplit.privacy.emission import EmittedObjects, encode_objects
 from dpsplit.privacy.layout import COVERED_STATUS

@@ -7,8 +7,8 @@ import time
 import numba.core.event
 import numpy as np
 
+from dpsplit.counts.reporting.exchange import FeedCommand
 from dpsplit.edge import detection, worker_messages
-from dpsplit.edge.reporting.exchange import FeedCommand
 from dpsplit.edge.worker import Worker
 from dpsplit.edge.worker_client import spawn_worker
 from dpsplit.privacy.levels import LEVEL_COSTS

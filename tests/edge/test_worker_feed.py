@@ -2,9 +2,9 @@ import msgspec
 import numpy as np
 import pytest
 
-from dpsplit.edge.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate
-from dpsplit.edge.reporting.liveness_queue import LivenessQueue
-from dpsplit.feed.live_frames import MAX_WATCHED_COUNT
+from dpsplit.counts.feed.live_frames import MAX_WATCHED_COUNT
+from dpsplit.counts.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate
+from dpsplit.counts.reporting.liveness_queue import LivenessQueue
 from dpsplit.privacy.layout import COVERED_STATUS, MIN_OBJECT_COUNTS, MOVED_STATUS
 from dpsplit.protocol.camera_layout import CameraLayout, Line
 from dpsplit.protocol.codec import decode_message, encode_message

@@ -2,7 +2,7 @@
 
 import pytest
 
-from dpsplit.feed.cameras import SILENCE_TIMEOUT_S, CameraTable
+from dpsplit.counts.feed.cameras import SILENCE_TIMEOUT_S, CameraTable
 from dpsplit.monitoring import status
 from dpsplit.protocol.feed_messages import StreamLiveness
 from dpsplit.protocol.parking import parse_schedule

@@ -10,7 +10,7 @@ import pytest
 import yaml
 from playwright.async_api import expect
 
-from dpsplit.feed.cameras import ALERT_DESCRIPTIONS, CameraTable
+from dpsplit.counts.feed.cameras import ALERT_DESCRIPTIONS, CameraTable
 from dpsplit.launcher.roles import SERVER_ROLES
 from dpsplit.protocol.control_room_messages import CamerasRequest
 from dpsplit.protocol.feed_messages import FLAG_HOLD_S, StreamLiveness

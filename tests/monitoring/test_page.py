@@ -11,9 +11,9 @@ import pytest
 from playwright.async_api import expect
 
 from dpsplit.accountant.ledger import BudgetPlan
-from dpsplit.clients.feed_client import call_feed_service
+from dpsplit.counts.clients.feed_client import call_feed_service
+from dpsplit.counts.queries.cameras import apply_layouts
 from dpsplit.launcher.roles import SERVER_ROLES
-from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.protocol import control_room_messages as messages
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty

@@ -7,7 +7,7 @@ import re
 import pytest
 from playwright.async_api import expect
 
-from dpsplit.monitoring.cameras import apply_layouts
+from dpsplit.counts.queries.cameras import apply_layouts
 from dpsplit.protocol import control_room_messages as messages
 from dpsplit.protocol.camera_layout import CameraLayout, Line, Zone
 from dpsplit.protocol.identity import Role

@@ -13,10 +13,10 @@ from dpsplit.accountant import records
 from dpsplit.accountant.ledger import merge_weakest_settings
 from dpsplit.administration.operator_client import open_operator_client
 from dpsplit.configuration.privacy import PrivacySettings
+from dpsplit.counts.queries.cameras import apply_layouts
 from dpsplit.detector.view import CameraView
 from dpsplit.device.frames import Camera
 from dpsplit.monitoring.camera_guarantees import describe_masks, group_cameras, weaken_guarantees
-from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.monitoring.privacy_report import describe_change
 from dpsplit.privacy.guarantees import compute_guarantees, compute_limits
 from dpsplit.privacy.profiles import get_profile

@@ -9,9 +9,9 @@ import tempfile
 import psutil
 import pytest
 
-from dpsplit.clients.mqtt import connect_broker
 from dpsplit.configuration.endpoints import FeedSettings
-from dpsplit.launcher.broker import run_broker
+from dpsplit.counts.broker.service import run_broker
+from dpsplit.counts.clients.mqtt import connect_broker
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.pki.authority import Authority
 from dpsplit.protocol.identity import Role

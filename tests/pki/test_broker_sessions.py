@@ -13,7 +13,8 @@ from paho.mqtt.properties import Properties
 
 from dpsplit.common.errors import DpsplitError
 from dpsplit.configuration.endpoints import FeedSettings
-from dpsplit.launcher import broker, mosquitto
+from dpsplit.counts.broker import mosquitto
+from dpsplit.counts.broker import service as broker
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.protocol.identity import Role
 from tests.pki.test_broker import CROSSINGS_TOPIC, DETECTIONS_TOPIC, connect_client, start_broker

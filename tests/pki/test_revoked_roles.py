@@ -8,7 +8,7 @@ import pytest
 
 from dpsplit.common.errors import DpsplitError
 from dpsplit.configuration.endpoints import FeedSettings
-from dpsplit.launcher.broker import run_broker
+from dpsplit.counts.broker.service import run_broker
 from dpsplit.launcher.feed_setup import build_feed_service_table
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.launcher.roles import load_entry_point

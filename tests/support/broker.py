@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 
-from dpsplit.clients.mqtt import connect_broker
-from dpsplit.launcher.mosquitto import find_mosquitto
+from dpsplit.counts.broker.mosquitto import find_mosquitto
+from dpsplit.counts.clients.mqtt import connect_broker
 from dpsplit.protocol.identity import Role
 from tests.support.deployment import wait_until
 

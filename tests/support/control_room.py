@@ -7,15 +7,15 @@ import time
 
 import aiohttp
 
-from dpsplit.clients.feed_client import call_feed_service
-from dpsplit.edge.reporting.edge_feed import EdgeFeed
-from dpsplit.edge.reporting.exchange import FeedCommand
-from dpsplit.feed.camera_setups import list_actions
+from dpsplit.counts.clients.feed_client import call_feed_service
+from dpsplit.counts.feed.camera_setups import list_actions
+from dpsplit.counts.queries.cameras import apply_layouts
+from dpsplit.counts.reporting.edge_feed import EdgeFeed
+from dpsplit.counts.reporting.exchange import FeedCommand
 from dpsplit.launcher.feed_setup import build_feed_service_table
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.launcher.processes import Launcher
 from dpsplit.launcher.roles import ServerProgram
-from dpsplit.monitoring.cameras import apply_layouts
 from dpsplit.pki.authority import Authority
 from dpsplit.pki.enrollment import build_default_plan, enroll_local_devices
 from dpsplit.protocol.control_room_messages import LIST_CAMERAS, QUERY_COUNTS, CamerasRequest, CountsRequest

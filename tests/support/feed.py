@@ -4,9 +4,9 @@ import time
 
 import numpy as np
 
+from dpsplit.counts.reporting.exchange import Releases
+from dpsplit.counts.reporting.worker_feed import WorkerFeed
 from dpsplit.detector.spec import DEFAULT_LOG_ASPECTS, ModelSpec
-from dpsplit.edge.reporting.exchange import Releases
-from dpsplit.edge.reporting.worker_feed import WorkerFeed
 from dpsplit.privacy.cell_grid import compute_states
 from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.protocol.camera_layout import CameraLayout, Line, Zone

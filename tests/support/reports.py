@@ -1,6 +1,6 @@
 """What an edge's worker hands to its control process, without a worker."""
 
-from dpsplit.edge.reporting.exchange import Crossing, Occupancy, StreamSummary
+from dpsplit.counts.reporting.exchange import Crossing, Occupancy, StreamSummary
 
 _STREAM = {
     "device_id": "camera",

@@ -4,8 +4,8 @@ import time
 
 import numpy as np
 
-from dpsplit.feed import count_records, database
-from dpsplit.feed.count_writer import CountWriter
+from dpsplit.counts.feed import count_records, database
+from dpsplit.counts.feed.count_writer import CountWriter
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.count_messages import ShapeNames
 from dpsplit.protocol.identity import Role

@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 from dpsplit.common.errors import DpsplitError
-from dpsplit.edge.reporting.report_builder import ReportBuilder
+from dpsplit.counts.reporting.report_builder import ReportBuilder
 from dpsplit.transport.network import Network
 from dpsplit.transport.runtime import Runtime
 

@@ -14,14 +14,14 @@ from pathlib import Path
 import msgspec
 
 from dpsplit.accountant.records import ACCOUNT_PREFIX
-from dpsplit.administration.counts import merge_count_pages, read_count_pages
-from dpsplit.administration.hourly_files import merge_hourly_files, read_hourly_files
-from dpsplit.clients.feed_client import group_services, map_partitions
 from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, NotFoundError, UnavailableError
 from dpsplit.common.files import open_file_atomically
 from dpsplit.coordinator.registry import VERSION_PREFIX, VersionRecord
-from dpsplit.feed.camera_setups import CAMERA_PREFIX
-from dpsplit.feed.hourly.files import check_content
+from dpsplit.counts.clients.feed_client import group_services, map_partitions
+from dpsplit.counts.feed.camera_setups import CAMERA_PREFIX
+from dpsplit.counts.feed.hourly.files import check_content
+from dpsplit.counts.maintenance.backup import merge_count_pages, read_count_pages
+from dpsplit.counts.maintenance.hourly_files import merge_hourly_files, read_hourly_files
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.control_room_messages import TOKEN_PREFIX
 from dpsplit.protocol.count_messages import Coverage, HourPage

@@ -15,8 +15,8 @@ from numpy.typing import NDArray
 
 from dpsplit.accountant.records import ACCOUNT_PREFIX
 from dpsplit.administration.operator_client import OperatorClient
-from dpsplit.clients.label_client import LabelTable, decode_table, parse_selector
 from dpsplit.common.errors import InvalidInputError
+from dpsplit.counts.clients.label_client import LabelTable, decode_table, parse_selector
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.groups import (
     DeviceKeys,

@@ -68,8 +68,8 @@ def serve_api(
     key_path: Annotated[Path | None, typer.Option("--tls-key", help="Its PEM key, without a passphrase.")] = None,
 ) -> None:
     """Serve counts and cameras as JSON and CSV, to holders of a token from `dpsplit tokens create`."""
+    from dpsplit.counts.queries.api.server import build_tls_context, run_api
     from dpsplit.launcher.roles import configure_logging, run_until_terminated
-    from dpsplit.monitoring.api.server import build_tls_context, run_api
 
     if key_path and not certificate_path:
         raise InvalidInputError("--tls-key needs --tls-certificate")

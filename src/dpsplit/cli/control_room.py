@@ -83,11 +83,11 @@ def print_counts(
 
     import msgspec
 
-    from dpsplit.clients.label_client import LabelReader
     from dpsplit.common.files import open_file_atomically
-    from dpsplit.monitoring.count_reports import CountQuery, CountReport
-    from dpsplit.monitoring.counts import build_boundaries
-    from dpsplit.monitoring.positions.cell_reports import DEFAULT_CELL_SIZE_M, CellReport
+    from dpsplit.counts.clients.label_client import LabelReader
+    from dpsplit.counts.queries.count_reports import CountQuery, CountReport
+    from dpsplit.counts.queries.counts import build_boundaries
+    from dpsplit.counts.queries.positions.cell_reports import DEFAULT_CELL_SIZE_M, CellReport
 
     now_s = runtime.get_wall_time_s()
     if geojson_path and cell_size_m is None:
@@ -162,7 +162,7 @@ def list_devices(
     """Print each camera's state, alerts, on-time share, versions, certificate and budget."""
     import msgspec
 
-    from dpsplit.monitoring.cameras import fetch_cameras
+    from dpsplit.counts.queries.cameras import fetch_cameras
     from dpsplit.protocol.control_room_messages import CamerasRequest
 
     response = run_calls(runtime, fetch_cameras(runtime, CamerasRequest(device_ids or None, search, has_alert)))
@@ -208,7 +208,7 @@ def acknowledge_alerts(
     reason: ReasonOption = "",
 ) -> Result:
     """Acknowledge the current alerts of cameras. An alert returns when its cause occurs again."""
-    from dpsplit.clients.feed_client import call_feed_service
+    from dpsplit.counts.clients.feed_client import call_feed_service
     from dpsplit.protocol.control_room_messages import CHANGE_CAMERAS, ChangeRequest
     from dpsplit.protocol.identity import check_name
 
@@ -227,7 +227,7 @@ def import_layouts(
     ] = False,
 ) -> Result:
     """Replace the lines and zones of each camera in the file. Other cameras keep theirs."""
-    from dpsplit.monitoring.cameras import apply_layouts, read_layout_file
+    from dpsplit.counts.queries.cameras import apply_layouts, read_layout_file
 
     layouts, exported_digests = read_layout_file(path)
     digests = None if should_overwrite else exported_digests
@@ -238,8 +238,8 @@ def import_layouts(
 @lines_app.command("export")
 def export_layouts(runtime: MonitorRuntime, device_ids: DevicesArgument = None, as_json: JsonOption = False) -> None:
     """Print the lines and zones of the named cameras, or of all, as JSON."""
-    from dpsplit.clients.feed_client import call_feed_service
-    from dpsplit.monitoring.cameras import format_layout_file
+    from dpsplit.counts.clients.feed_client import call_feed_service
+    from dpsplit.counts.queries.cameras import format_layout_file
     from dpsplit.protocol.control_room_messages import GET_LAYOUTS, LayoutsRequest
     from dpsplit.protocol.identity import check_name
 
@@ -253,8 +253,8 @@ def create_sign_in_link(
     url: Annotated[str | None, typer.Option(help="The page's address, if it is not the one that `up` prints.")] = None,
 ) -> Result:
     """Print a secret link that signs one browser in as this operator for 12 hours, for live tracks and changes."""
-    from dpsplit.clients.feed_client import call_feed_service
     from dpsplit.configuration.endpoints import LOOPBACK_HOST
+    from dpsplit.counts.clients.feed_client import call_feed_service
     from dpsplit.protocol.control_room_messages import ISSUE_TOKEN
     from dpsplit.protocol.messages import Empty
 

@@ -43,7 +43,7 @@ def initialize_service(
 @app.command("backup")
 def create_backup(path: FileArgument, configuration: ConfigurationGroup, name: ServerNameOption = None) -> Result:
     """Copy one service's counts and incidents to a new file, also while it runs. `dpsplit backup` has the lines too."""
-    from dpsplit.feed.database import write_backup
+    from dpsplit.counts.feed.database import write_backup
 
     write_backup(_get_database_path(configuration, name), path)
     return _describe_paths(path)
@@ -54,7 +54,7 @@ def restore_database(path: FileArgument, runtime: OperatorRuntime, name: ServerN
     """Merge the counts of a `dpsplit backup` into the services', or install a `feed backup` as a missing database."""
     import zipfile
 
-    from dpsplit.feed.database import restore_backup
+    from dpsplit.counts.feed.database import restore_backup
 
     if zipfile.is_zipfile(path):
         from dpsplit.administration.backup_file import restore_counts
@@ -69,9 +69,9 @@ def restore_database(path: FileArgument, runtime: OperatorRuntime, name: ServerN
 @app.command("export-sums")
 def export_sums(directory: Annotated[Path, typer.Argument(file_okay=False)], runtime: MonitorRuntime) -> Result:
     """Copy the Parquet files of hourly sums, and labels.csv, to a directory. A repetition fetches only the changes."""
-    from dpsplit.administration.hourly_files import export_hourly_files
-    from dpsplit.clients.label_client import LabelReader
     from dpsplit.common.files import write_file_atomically
+    from dpsplit.counts.clients.label_client import LabelReader
+    from dpsplit.counts.maintenance.hourly_files import export_hourly_files
     from dpsplit.pki.device_table import format_label_table
 
     paths = run_calls(runtime, export_hourly_files(runtime, directory))
@@ -83,7 +83,7 @@ def export_sums(directory: Annotated[Path, typer.Argument(file_okay=False)], run
 
 
 def _get_database_path(configuration: ConfigurationGroup, name: str | None) -> Path:
-    from dpsplit.feed.database import FILE_NAME
+    from dpsplit.counts.feed.database import FILE_NAME
     from dpsplit.launcher.device_runtime import resolve_name
     from dpsplit.protocol.identity import Role
 

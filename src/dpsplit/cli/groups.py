@@ -196,7 +196,7 @@ def compare_groups(runtime: OperatorRuntime) -> Result:
     """Print the counts, flags and alerts of each group's version, beside those of the group's other cameras."""
     import msgspec
 
-    from dpsplit.monitoring.group_comparison import compare_cohorts, count_loaded_cameras
+    from dpsplit.counts.queries.group_comparison import compare_cohorts, count_loaded_cameras
     from dpsplit.protocol.groups import compute_device_key
 
     async def compare_rules(editor: "GroupEditor") -> dict["Rule", dict[str, Any]]:

@@ -44,7 +44,7 @@ def import_labels(
 @app.command("export")
 def export_labels(runtime: MonitorRuntime, conditions: LabelOption = None, as_json: JsonOption = False) -> None:
     """Print the labels as the CSV file that `labels import` reads."""
-    from dpsplit.clients.label_client import LabelReader, parse_selector
+    from dpsplit.counts.clients.label_client import LabelReader, parse_selector
     from dpsplit.pki.device_table import format_label_table
 
     selector = parse_selector(conditions or ())

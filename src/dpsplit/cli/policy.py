@@ -88,12 +88,12 @@ def publish_servers(
     reason: ReasonOption = "",
 ) -> Result:
     """Tell every server and camera to use the servers of this machine's configuration."""
-    from dpsplit.administration.feed_handover import check_feed_handover
     from dpsplit.administration.statement_publisher import (
         find_unsigned_changes,
         list_configured_addresses,
         read_initial_addresses,
     )
+    from dpsplit.counts.maintenance.feed_handover import check_feed_handover
     from dpsplit.transport.statement_relay import prefer_configured_store
 
     fleet, servers = runtime.fleet, list_configured_addresses(runtime.configuration)

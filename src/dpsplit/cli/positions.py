@@ -32,8 +32,8 @@ def import_positions(
     import dataclasses
     import time
 
-    from dpsplit.monitoring.counts import parse_time_zone
-    from dpsplit.monitoring.positions import csv_import, day_files
+    from dpsplit.counts.queries.counts import parse_time_zone
+    from dpsplit.counts.queries.positions import csv_import, day_files
 
     columns = {}
     for text in column_texts or ():
@@ -62,8 +62,8 @@ def delete_positions(
     """Delete the stored positions of a period, such as old ones or those of a wrong import."""
     import time
 
-    from dpsplit.monitoring.counts import build_boundaries
-    from dpsplit.monitoring.positions import day_files
+    from dpsplit.counts.queries.counts import build_boundaries
+    from dpsplit.counts.queries.positions import day_files
 
     start, end = build_boundaries(since=since, until=until, interval=None, now_s=time.time())
     deleted_count = day_files.delete_positions(day_files.get_directory(configuration), 60 * start, 60 * end)

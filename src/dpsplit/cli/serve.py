@@ -46,7 +46,7 @@ def serve_broker(
     listen_host: Annotated[str | None, typer.Option(help="The address to bind. [default: feed.host]")] = None,
 ) -> None:
     """Run Mosquitto as the MQTT broker, and refuse revoked keys."""
-    from dpsplit.launcher.broker import run_broker
+    from dpsplit.counts.broker.service import run_broker
     from dpsplit.launcher.roles import configure_logging, run_until_terminated
     from dpsplit.pki.certificate_requests import BROKER_NAME
     from dpsplit.protocol.identity import Role

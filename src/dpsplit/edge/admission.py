@@ -2,12 +2,12 @@
 
 import numpy as np
 
-from dpsplit.edge.compilation import compile_cached, compile_inline
+from dpsplit.common.edge_compilation import compile_cached, compile_inline
+from dpsplit.counts.tracking.compilation import Array, Record
 from dpsplit.edge.secure_socket import add_to_window
 from dpsplit.edge.sessions import MAX_REQUEST_RATE
 from dpsplit.protocol.datagrams import Kind, Status
 from dpsplit.protocol.timeliness import OUTCOME_COUNT
-from dpsplit.tracking.compilation import Array, Record
 
 RATE_WINDOW_S = 1.0
 MAX_REQUEST_COUNT = round(MAX_REQUEST_RATE * RATE_WINDOW_S)  # per session and window

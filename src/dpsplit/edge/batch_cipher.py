@@ -7,7 +7,7 @@ import numpy as np
 from numba import types
 from numpy.typing import NDArray
 
-from dpsplit.edge.compilation import bind_symbol, compile_cached
+from dpsplit.common.edge_compilation import bind_symbol, compile_cached
 from dpsplit.protocol.datagrams import ENVELOPE_STRUCT, NONCE_PREFIX, TAG_BYTES
 
 NONCE_BYTES = len(NONCE_PREFIX) + ENVELOPE_STRUCT.size

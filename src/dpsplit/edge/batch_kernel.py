@@ -4,17 +4,17 @@ from typing import NamedTuple
 
 import numpy as np
 
+from dpsplit.common.edge_compilation import compile_cached, compile_inline, copy_items
+from dpsplit.counts.reporting import recent_replies
+from dpsplit.counts.tracking.compilation import Array, Record
+from dpsplit.counts.tracking.records import build_dtype
+from dpsplit.counts.tracking.vector import prefetch_rows
 from dpsplit.edge import admission, batch_socket, request_queue, scheduling, secure_socket
 from dpsplit.edge.batch_cipher import NONCE_BYTES
-from dpsplit.edge.compilation import compile_cached, compile_inline, copy_items
-from dpsplit.edge.reporting import recent_replies
 from dpsplit.edge.request_queue import WAITING, add_event, set_status
 from dpsplit.edge.scheduling import Limits, SchedulerArrays
 from dpsplit.edge.secure_socket import REQUEST_HEADER_BYTES, SecureArrays
 from dpsplit.protocol.datagrams import FEED_DEADLINE_S, MAX_EDGE_LATENCY_MS, EdgeState, Kind, Status
-from dpsplit.tracking.compilation import Array, Record
-from dpsplit.tracking.records import build_dtype
-from dpsplit.tracking.vector import prefetch_rows
 
 # A faster reply is never late through the edge's fault, however little time the network has left for it.
 _MIN_LATE_LATENCY_S = 0.05

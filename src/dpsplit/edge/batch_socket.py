@@ -10,10 +10,10 @@ from numba import types
 from numpy.typing import NDArray
 
 from dpsplit.common.compilation import bind_arguments
-from dpsplit.edge.compilation import bind_symbol, compile_cached, compile_inline, copy_items
+from dpsplit.common.edge_compilation import bind_symbol, compile_cached, compile_inline, copy_items
+from dpsplit.counts.tracking.compilation import Array, Record
+from dpsplit.counts.tracking.records import build_dtype
 from dpsplit.protocol.datagrams import MAX_DATAGRAM_BYTES, NONCE_PREFIX
-from dpsplit.tracking.compilation import Array, Record
-from dpsplit.tracking.records import build_dtype
 from dpsplit.transport.binding import bind_sockets
 from dpsplit.transport.udp_sockets import enlarge_buffers
 

@@ -12,9 +12,9 @@ import numpy as np
 
 from dpsplit.common.compilation import bind_arguments
 from dpsplit.common.errors import DpsplitError
+from dpsplit.counts.reporting.worker_feed import WorkerFeed
 from dpsplit.edge import admission, batch_kernel, request_queue
 from dpsplit.edge.load import LoadEstimator
-from dpsplit.edge.reporting.worker_feed import WorkerFeed
 from dpsplit.edge.scheduling import SchedulerArrays
 from dpsplit.edge.secure_socket import REQUEST_HEADER_BYTES, SecureSocket
 from dpsplit.edge.served_models import ServedModels

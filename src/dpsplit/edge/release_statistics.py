@@ -6,7 +6,7 @@ import time
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.edge.outcome_window import OutcomeWindow
+from dpsplit.counts.reporting.outcome_window import OutcomeWindow
 from dpsplit.edge.worker_messages import WorkerReport
 from dpsplit.protocol.datagrams import MAX_EDGE_LATENCY_MS, Status
 from dpsplit.protocol.timeliness import MIN_DISTRICT_ON_TIME_FRACTION, Outcome, Timeliness

@@ -19,8 +19,8 @@ from numpy.typing import NDArray
 from dpsplit.common.child_process import ChildProcess, ParentConnection, start_child
 from dpsplit.common.errors import DpsplitError, InvalidInputError, UnavailableError
 from dpsplit.common.tasks import run_concurrently, sleep_until_tick
-from dpsplit.edge.reporting.edge_feed import EdgeFeed
-from dpsplit.edge.reporting.exchange import FeedOutput, SegmentJob
+from dpsplit.counts.reporting.edge_feed import EdgeFeed
+from dpsplit.counts.reporting.exchange import FeedOutput, SegmentJob
 from dpsplit.edge.worker_messages import LoadModel
 from dpsplit.edge.worker_pool import WorkerPool
 from dpsplit.protocol.budget_messages import Grant
@@ -213,4 +213,4 @@ def _check_spend(releases: NDArray[np.void], grant: Grant) -> None:
 
 def _run_tracker(parent: ParentConnection) -> None:
     """Only the child imports the compiler."""
-    pkgutil.resolve_name("dpsplit.edge.reporting.segment_tracker:run_tracker")(parent)
+    pkgutil.resolve_name("dpsplit.counts.reporting.segment_tracker:run_tracker")(parent)

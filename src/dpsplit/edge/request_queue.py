@@ -4,12 +4,12 @@ from typing import NamedTuple
 
 import numpy as np
 
+from dpsplit.common.edge_compilation import compile_inline
+from dpsplit.counts.tracking.compilation import Array, Record
+from dpsplit.counts.tracking.records import build_dtype
 from dpsplit.edge.batch_socket import MAX_CALL_SIZE
-from dpsplit.edge.compilation import compile_inline
 from dpsplit.edge.secure_socket import view_records
 from dpsplit.protocol.datagrams import MAX_DATAGRAM_BYTES, REQUEST_DTYPE
-from dpsplit.tracking.compilation import Array, Record
-from dpsplit.tracking.records import build_dtype
 
 # Releases beyond this many are refused, so that the next batch fits. It is 1 s of 2,000 cameras.
 MAX_WAITING_COUNT = 30 * MAX_CALL_SIZE

@@ -13,14 +13,14 @@ timely release as soon as that cannot be served within its deadline and `max_wai
 
 from typing import NamedTuple
 
+from dpsplit.common.edge_compilation import compile_inline, copy_items
+from dpsplit.counts.reporting.exchange import Releases
+from dpsplit.counts.tracking.compilation import Array, Record
 from dpsplit.edge import admission, request_queue
-from dpsplit.edge.compilation import compile_inline, copy_items
 from dpsplit.edge.load import CHUNK_DURATION_S
-from dpsplit.edge.reporting.exchange import Releases
 from dpsplit.edge.request_queue import MAX_WAITING_COUNT, WAITING, RequestQueue, add_event, set_status
 from dpsplit.edge.secure_socket import REQUEST_HEADER_BYTES
 from dpsplit.protocol.datagrams import FEED_DEADLINE_S, Status
-from dpsplit.tracking.compilation import Array, Record
 
 # Refusals after the deadline per pass, in chunk sizes, since sending a whole burst's would delay timely releases.
 _LATE_REFUSAL_FACTOR = 2

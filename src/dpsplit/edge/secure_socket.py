@@ -11,10 +11,13 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from dpsplit.common.edge_compilation import compile_inline, copy_items
+from dpsplit.counts.tracking.compilation import Array, Record
+from dpsplit.counts.tracking.records import build_dtype
+from dpsplit.counts.tracking.vector import prefetch_bytes
 from dpsplit.edge import batch_cipher, batch_socket
 from dpsplit.edge.batch_cipher import NONCE_BYTES
 from dpsplit.edge.batch_socket import ROUTE_DTYPE, BatchSocket, SocketArrays
-from dpsplit.edge.compilation import compile_inline, copy_items
 from dpsplit.protocol.datagrams import (
     EDGE_COUNTER_BIT,
     ENVELOPE_DTYPE,
@@ -26,9 +29,6 @@ from dpsplit.protocol.datagrams import (
     REQUEST_DTYPE,
     TAG_BYTES,
 )
-from dpsplit.tracking.compilation import Array, Record
-from dpsplit.tracking.records import build_dtype
-from dpsplit.tracking.vector import prefetch_bytes
 
 REQUEST_HEADER_BYTES = REQUEST_DTYPE.itemsize
 _REPLY_HEADER_BYTES = REPLY_DTYPE.itemsize

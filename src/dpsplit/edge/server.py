@@ -11,6 +11,7 @@ import prometheus_client
 from dpsplit.common.errors import NoSpareCapacityError, PermissionDeniedError, UnavailableError
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently, run_with_shutdown, sleep_until_tick
+from dpsplit.counts.reporting.edge_feed import EdgeFeed
 from dpsplit.edge.balancing import Balancer
 from dpsplit.edge.dependency import Dependency
 from dpsplit.edge.federation import EdgeFederation
@@ -19,7 +20,6 @@ from dpsplit.edge.missed_statement import MissedStatement
 from dpsplit.edge.model_cache import ModelCache
 from dpsplit.edge.pinned_models import PinnedModels
 from dpsplit.edge.replay_service import ReplayService
-from dpsplit.edge.reporting.edge_feed import EdgeFeed
 from dpsplit.edge.worker_pool import WorkerPool
 from dpsplit.protocol import budget_messages, messages
 from dpsplit.protocol.datagrams import Status

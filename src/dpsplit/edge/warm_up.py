@@ -4,10 +4,10 @@ import time
 
 import numpy as np
 
+from dpsplit.counts.reporting.exchange import Releases
+from dpsplit.counts.reporting.worker_feed import WorkerFeed
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_RATE_HZ, FRAME_WIDTH
 from dpsplit.detector.spec import DEFAULT_LOG_ASPECTS, ModelSpec
-from dpsplit.edge.reporting.exchange import Releases
-from dpsplit.edge.reporting.worker_feed import WorkerFeed
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
 from dpsplit.privacy.release import create_release
 from dpsplit.protocol.messages import CameraDescription

@@ -11,11 +11,11 @@ import numpy as np
 
 from dpsplit.common.child_process import ParentConnection
 from dpsplit.common.errors import DpsplitError, UnavailableError
+from dpsplit.counts.reporting.exchange import FeedCommand
+from dpsplit.counts.reporting.worker_feed import WorkerFeed
 from dpsplit.edge import admission, worker_messages
 from dpsplit.edge.detection import DetectionService
 from dpsplit.edge.load import MIN_STALL_DURATION_S, compute_stall_duration_s, compute_target_utilization
-from dpsplit.edge.reporting.exchange import FeedCommand
-from dpsplit.edge.reporting.worker_feed import WorkerFeed
 from dpsplit.edge.secure_socket import SecureSocket
 from dpsplit.edge.sessions import SessionTable
 from dpsplit.edge.warm_up import measure_head_duration_s

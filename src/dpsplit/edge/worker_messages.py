@@ -5,8 +5,8 @@ Commands and answers travel in lists, so that many of them share a system call.
 
 from msgspec import Struct
 
+from dpsplit.counts.reporting.exchange import FeedCommand
 from dpsplit.detector.spec import ModelSpec
-from dpsplit.edge.reporting.exchange import FeedCommand
 from dpsplit.protocol.messages import CameraDescription
 from dpsplit.protocol.signatures import Trust
 

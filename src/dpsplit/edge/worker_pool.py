@@ -14,10 +14,10 @@ from dpsplit.common.errors import DpsplitError, FencedError, InvalidInputError, 
 from dpsplit.common.parallel import count_cores
 from dpsplit.common.tasks import log_progress, run_concurrently, sleep_until_tick
 from dpsplit.configuration.endpoints import EdgeEndpoint
+from dpsplit.counts.reporting.exchange import FeedCommand
 from dpsplit.detector.model import Model, check_model_format
 from dpsplit.edge import worker_messages
 from dpsplit.edge.release_statistics import ReleaseStatistics
-from dpsplit.edge.reporting.exchange import FeedCommand
 from dpsplit.edge.served_models import ServedModels
 from dpsplit.edge.worker_client import WorkerClient, spawn_worker
 from dpsplit.edge.worker_messages import GroupState, LoadModel

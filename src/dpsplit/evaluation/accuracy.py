@@ -6,6 +6,7 @@ from dataclasses import asdict
 from typing import Any, NamedTuple
 
 from dpsplit.common.parallel import ProgressCallback, map_in_processes
+from dpsplit.counts.tracking.head import compile_head
 from dpsplit.detector.boxes import compute_local_boxes, fuse_reply
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.emission import Observation
@@ -16,7 +17,6 @@ from dpsplit.detector.model import Model
 from dpsplit.detector.replies import decode_reply
 from dpsplit.evaluation.footage import TRAILING_FRAME_COUNT, Footage
 from dpsplit.evaluation.pipeline import encode_without_noise, release_observations, track_payloads
-from dpsplit.tracking.head import compile_head
 
 RESULT_NAMES = (
     "edge",

@@ -7,6 +7,8 @@ import numpy as np
 from numpy.lib.recfunctions import structured_to_unstructured
 from numpy.typing import NDArray
 
+from dpsplit.counts.tracking.head import Head
+from dpsplit.counts.tracking.records import TrackedFrames
 from dpsplit.detector.emission import Observation, draw_emitted_indexes, select_cells
 from dpsplit.detector.frames import Boxes
 from dpsplit.detector.spec import ModelSpec
@@ -14,8 +16,6 @@ from dpsplit.detector.view import CameraView
 from dpsplit.privacy.layout import STATUS_INTERVAL, ReleaseLayout
 from dpsplit.privacy.levels import LEVEL_COSTS, MAX_CELL_COUNT
 from dpsplit.privacy.release import create_release, encode_payload
-from dpsplit.tracking.head import Head
-from dpsplit.tracking.records import TrackedFrames
 
 
 class Payloads(NamedTuple):

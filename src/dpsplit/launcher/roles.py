@@ -35,7 +35,7 @@ _ENTRY_POINT_NAMES = {
     Role.ACCOUNTANT: "dpsplit.accountant.server:run_accountant",
     Role.AGGREGATION_HELPER: "dpsplit.aggregation_helper.server:run_aggregation_helper",
     Role.COORDINATOR: "dpsplit.coordinator.server:run_coordinator",
-    Role.FEED: "dpsplit.feed.server:run_feed_service",
+    Role.FEED: "dpsplit.counts.feed.server:run_feed_service",
     Role.EDGE: "dpsplit.edge.server:run_edge",
 }
 

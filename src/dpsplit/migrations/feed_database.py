@@ -6,8 +6,8 @@ import sqlite3
 import numpy as np
 from msgspec import Struct, structs
 
-from dpsplit.feed import camera_setups, count_records
-from dpsplit.feed.camera_setups import CameraSetup
+from dpsplit.counts.feed import camera_setups, count_records
+from dpsplit.counts.feed.camera_setups import CameraSetup
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.codec import decode_message, encode_message

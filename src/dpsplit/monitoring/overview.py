@@ -6,10 +6,10 @@ import time
 
 from msgspec import Struct, structs
 
-from dpsplit.clients.label_client import LabelReader, LabelTable
-from dpsplit.monitoring.cameras import fetch_cameras
-from dpsplit.monitoring.count_reports import CountQuery, CountReport
-from dpsplit.monitoring.positions.cell_reports import CellReport
+from dpsplit.counts.clients.label_client import LabelReader, LabelTable
+from dpsplit.counts.queries.cameras import fetch_cameras
+from dpsplit.counts.queries.count_reports import CountQuery, CountReport
+from dpsplit.counts.queries.positions.cell_reports import CellReport
 from dpsplit.protocol.control_room_messages import CamerasRequest
 from dpsplit.protocol.labels import COORDINATE_LIMITS, Labels
 from dpsplit.protocol.messages import Name

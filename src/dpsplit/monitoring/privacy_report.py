@@ -9,8 +9,8 @@ import msgspec
 from dpsplit.accountant.summary import build_device_record, has_device_run, summarize_fleet
 from dpsplit.administration.operator_client import OperatorClient
 from dpsplit.clients.registry_client import RegistryClient
+from dpsplit.counts.feed.camera_setups import list_actions
 from dpsplit.detector.model import Model, load_packaged_model, parse_model
-from dpsplit.feed.camera_setups import list_actions
 from dpsplit.monitoring import audit_records, camera_guarantees
 from dpsplit.privacy.accounting import DEFAULT_DELTA, convert_cost_to_epsilon, convert_cost_to_rho
 from dpsplit.privacy.guarantees import compute_guarantees, compute_limits

@@ -11,9 +11,9 @@ import msgspec
 
 from dpsplit.clients.device_list import fetch_fleet_summary
 from dpsplit.clients.edge_list import merge_edges
-from dpsplit.clients.feed_client import call_feed_service
 from dpsplit.common.errors import DpsplitError
 from dpsplit.configuration.endpoints import Endpoint
+from dpsplit.counts.clients.feed_client import call_feed_service
 from dpsplit.monitoring.server_states import Observation, describe_servers
 from dpsplit.protocol.account_messages import FleetSummary
 from dpsplit.protocol.control_room_messages import LIST_CAMERAS, CamerasRequest

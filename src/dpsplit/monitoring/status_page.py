@@ -20,8 +20,6 @@ from typing import Any, NoReturn
 import msgspec
 from aiohttp import web
 
-from dpsplit.clients.feed_client import call_feed_service
-from dpsplit.clients.label_client import LabelReader
 from dpsplit.common.errors import (
     DpsplitError,
     InvalidInputError,
@@ -30,13 +28,15 @@ from dpsplit.common.errors import (
     UnavailableError,
 )
 from dpsplit.common.tasks import wait_with_timeout
+from dpsplit.counts.clients.feed_client import call_feed_service
+from dpsplit.counts.clients.label_client import LabelReader
+from dpsplit.counts.queries import counts
+from dpsplit.counts.queries.api.server import PATH_PREFIX, Api
+from dpsplit.counts.queries.web_server import describe_outage, serve_requests
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH
-from dpsplit.monitoring import counts
-from dpsplit.monitoring.api.server import PATH_PREFIX, Api
 from dpsplit.monitoring.local_users import LocalUserCheck
 from dpsplit.monitoring.overview import LabelsRequest, Overview, TotalsRequest
 from dpsplit.monitoring.status import StatusPoller
-from dpsplit.monitoring.web_server import describe_outage, serve_requests
 from dpsplit.protocol import camera_layout
 from dpsplit.protocol import control_room_messages as messages
 from dpsplit.protocol.feed_messages import READ_FRAMES

@@ -368,7 +368,7 @@ class CameraHour(Struct, array_like=True, gc=False):
     layout_id: Count
     device_id: Name
     names: ShapeNames
-    records: bytes  # compressed by feed/count_records.py
+    records: bytes  # compressed by counts/feed/count_records.py
 
 
 class HourPage(Struct):

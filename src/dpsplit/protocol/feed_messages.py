@@ -100,7 +100,7 @@ class LivenessReport(Struct):
     streams: list[StreamLiveness]
     frame_parts: list[Raw]  # encoded FramePart values
     uptime_s: Duration = 0.0  # since the first report of this run
-    subscription_id: Count = 0  # of the previous response; feed/layout_supply.py describes these four
+    subscription_id: Count = 0  # of the previous response; counts/feed/layout_supply.py describes these four
     layout_checksums: dict[str, int] = {}
     has_more_checksums: bool = False
     needs_layouts: bool = False  # false while another replica supplies them

@@ -10,12 +10,12 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from dpsplit.common.edge_compilation import copy_items
 from dpsplit.device.link import edge_session
 from dpsplit.device.link.budget import Budget
 from dpsplit.device.link.pending_slot import PendingSlot
 from dpsplit.device.link.state_machine import DeviceStateMachine
 from dpsplit.device.transitions import DeliverResult, ReportStatement, SendDatagram
-from dpsplit.edge.compilation import copy_items
 from dpsplit.flat_objects import FlatObject, declare_fields
 from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.privacy.levels import MAX_CELL_COUNT

@@ -8,12 +8,12 @@ from pathlib import Path
 import numpy as np
 from msgspec import Struct
 
-from dpsplit.clients.feed_client import call_any_service
 from dpsplit.common.errors import UnavailableError
 from dpsplit.common.files import write_file_atomically
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.endpoints import Endpoint, get_partition
-from dpsplit.monitoring.cameras import apply_layouts
+from dpsplit.counts.clients.feed_client import call_any_service
+from dpsplit.counts.queries.cameras import apply_layouts
 from dpsplit.protocol.camera_layout import CameraLayout, Line, Zone
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.control_room_messages import QUERY_COUNTS, CountSeries, CountsRequest

@@ -21,10 +21,10 @@ from typing import Annotated, Any
 import numpy as np
 from numpy.typing import NDArray
 
+from dpsplit.common.edge_compilation import copy_items
 from dpsplit.edge import batch_socket
 from dpsplit.edge.batch_cipher import NONCE_BYTES, create_context, decrypt_row, encrypt_row, free_context
 from dpsplit.edge.batch_socket import MAX_CALL_SIZE, MessageBuffers
-from dpsplit.edge.compilation import copy_items
 from dpsplit.edge.secure_socket import add_to_window
 from dpsplit.flat_objects import ArrayOf, FlatObject, declare_fields
 from dpsplit.protocol.datagrams import (

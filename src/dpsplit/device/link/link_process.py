@@ -16,11 +16,11 @@ import threading
 import time
 from dataclasses import dataclass
 
-from dpsplit.clients.feed_client import FeedReader
 from dpsplit.common.child_process import ParentConnection, describe_failure, pack_message
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.tasks import run_concurrently, wait_with_timeout
 from dpsplit.configuration.deployment import Configuration
+from dpsplit.counts.clients.feed_client import FeedReader
 from dpsplit.device import link_messages
 from dpsplit.device.frames import Camera
 from dpsplit.device.link.grant_advance import advance_grant

@@ -10,8 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.common.clock_skew import MAX_CLOCK_SKEW_S
-from dpsplit.edge.reporting.edge_feed import CrossingsFound, SegmentCounted
-from dpsplit.feed.events import CrossingsStored
+from dpsplit.counts.feed.events import CrossingsStored
+from dpsplit.counts.reporting.edge_feed import CrossingsFound, SegmentCounted
 from dpsplit.protocol.control_room_messages import DEFAULT_SERIES_KINDS
 from dpsplit.protocol.count_messages import CROSSING_DTYPE, STREAM_DTYPE, decode_camera, split_line_series
 from dpsplit.protocol.datagrams import Status

@@ -6,7 +6,7 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.edge.reporting.edge_feed import SegmentCounted
+from dpsplit.counts.reporting.edge_feed import SegmentCounted
 from dpsplit.protocol.budget_messages import Grant
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.count_messages import CROSSING_DTYPE, REPLAY_EPOCH, STREAM_DTYPE, CountReport, decode_camera

@@ -1,0 +1,1 @@
+"""Counts, from the edge's tracks to a planner's query."""

@@ -1,0 +1,1 @@
+"""The MQTT broker: stock Mosquitto, with the deployment's certificates and revocations."""

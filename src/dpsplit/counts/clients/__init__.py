@@ -1,0 +1,1 @@
+"""The clients of the feed services and of the MQTT broker."""

@@ -1,0 +1,1 @@
+"""Reads cameras and counts for the commands, the HTTP API and the page."""
