@@ -16,13 +16,13 @@ import tempfile
 import time
 from pathlib import Path
 
-from dpsplit.aggregation.masking import VerifiedRound
 from dpsplit.counts.clients.feed_client import call_feed_service
 from dpsplit.counts.queries.cameras import apply_layouts
 from dpsplit.launcher.initialization import OPERATOR_NAME
 from dpsplit.launcher.roles import run_until_terminated
 from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
 from dpsplit.pki.enrollment import build_default_plan, enroll_local_devices
+from dpsplit.privacy.aggregation.masking import VerifiedRound
 from dpsplit.protocol import round_messages
 from dpsplit.protocol.budget_messages import Receipt
 from dpsplit.protocol.edge_messages import GET_EDGE_STATUS

@@ -21,8 +21,6 @@ from typing import NamedTuple
 
 from dpsplit.approval.inspection import Inspector
 from dpsplit.common.parallel import map_in_processes
-from dpsplit.coordinator.model_builder import ModelBuilder
-from dpsplit.coordinator.planning import plan_round
 from dpsplit.detector.boxes import compute_local_boxes
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.frames import INPUT_SCALE, Letterbox
@@ -37,6 +35,8 @@ from dpsplit.launcher.local_configuration import build_local_table, parse_table
 from dpsplit.privacy.accounting import COST_PER_RHO, compute_update_cost
 from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET
 from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS, UpdateMechanism
+from dpsplit.rounds.coordinator.model_builder import ModelBuilder
+from dpsplit.rounds.coordinator.planning import plan_round
 from dpsplit.scenes.training_samples import render_training_sample
 
 import numpy as np

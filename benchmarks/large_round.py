@@ -18,7 +18,6 @@ import types
 from pathlib import Path
 
 from dpsplit.administration.operator_client import Enrollment
-from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import ConflictError
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.edge.federation import EdgeFederation
@@ -28,6 +27,7 @@ from dpsplit.launcher.roles import raise_open_file_limit
 from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.round_messages import SEND_UPLOAD
+from dpsplit.rounds.clients.registry_client import RegistryClient
 from dpsplit.transport.rpc_server import serve_methods
 from dpsplit.transport.runtime import Runtime
 

@@ -10,18 +10,18 @@ import tempfile
 import time
 from pathlib import Path
 
-from dpsplit.aggregation.field import decode_elements
-from dpsplit.aggregation.masking import VerifiedRound, build_manifest, unmask_sum
-from dpsplit.aggregation_helper.server import MaskCache
-from dpsplit.coordinator.upload_table import UploadTable
 from dpsplit.device.training.uploads import build_upload
 from dpsplit.edge.district_sum import DistrictSum
 from dpsplit.launcher.initialization import initialize_synthetic_deployment
 from dpsplit.launcher.local_configuration import build_local_table
+from dpsplit.privacy.aggregation.field import decode_elements
+from dpsplit.privacy.aggregation.masking import VerifiedRound, build_manifest, unmask_sum
 from dpsplit.protocol.budget_messages import Receipt
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import RoundParameters
 from dpsplit.protocol.signatures import Signer
+from dpsplit.rounds.aggregation_helper.server import MaskCache
+from dpsplit.rounds.coordinator.upload_table import UploadTable
 from dpsplit.transport.runtime import Runtime
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey

@@ -9,18 +9,18 @@ import math
 import time
 from pathlib import Path
 
-from dpsplit.aggregation.masking import VerifiedRound, build_mechanism
-from dpsplit.aggregation.round_state import CLOSE_EVENTS
 from dpsplit.common.events import Ready
 from dpsplit.configuration.deployment import load_configuration
-from dpsplit.coordinator.districts import OpenRound
 from dpsplit.device.training.uploads import build_upload
 from dpsplit.edge.federation import EdgeFederation
 from dpsplit.launcher.roles import ServerProgram, run_server
+from dpsplit.privacy.aggregation.masking import VerifiedRound, build_mechanism
+from dpsplit.privacy.aggregation.round_state import CLOSE_EVENTS
 from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS
 from dpsplit.protocol.budget_messages import CHARGE_UPDATE, ChargeUpdateRequest
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.round_messages import GET_ROUND, SEND_UPLOAD
+from dpsplit.rounds.coordinator.districts import OpenRound
 from dpsplit.transport.rpc_client import ReplicaClient
 from dpsplit.transport.rpc_server import serve_methods
 from dpsplit.transport.runtime import Runtime

@@ -18,7 +18,6 @@ from dpsplit.administration.fenced_writer import start_fenced_writer
 from dpsplit.administration.restore import restore_backup
 from dpsplit.administration.restore_plan import RestoreOptions, plan_restore
 from dpsplit.common.errors import UnavailableError
-from dpsplit.coordinator.registry import VERSION_PREFIX, VersionRecord
 from dpsplit.launcher.initialization import OPERATOR_NAME, initialize_deployment
 from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.launcher.processes import Launcher
@@ -29,6 +28,7 @@ from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty, ModelVersion
 from dpsplit.protocol.signatures import Signed
+from dpsplit.rounds.coordinator.registry import VERSION_PREFIX, VersionRecord
 from dpsplit.store.client import connect_store
 from dpsplit.store.etcd.messages import collect_statuses
 from dpsplit.store.interface import COMPLETE_KEY, LATEST_VERSION_KEY, MODEL_BLOB_PREFIX

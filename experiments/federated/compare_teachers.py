@@ -6,7 +6,6 @@ import numpy as np
 
 from dpsplit.common.parallel import map_in_processes
 from dpsplit.configuration.rounds import RoundSettings
-from dpsplit.coordinator.model_builder import ModelBuilder
 from dpsplit.detector.boxes import compute_local_boxes
 from dpsplit.detector.frames import FRAME_WIDTH
 from dpsplit.detector.gradients import FrameLabels, FramePair, GradientFunction, build_examples, compute_inputs
@@ -17,6 +16,7 @@ from dpsplit.detector.network import Network
 from dpsplit.detector.overlap import compute_iou
 from dpsplit.detector.teacher import label_frames
 from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS, UpdateMechanism
+from dpsplit.rounds.coordinator.model_builder import ModelBuilder
 from dpsplit.scenes.training_samples import render_training_sample
 
 ROUND_COUNT, CLIPS_PER_ROUND, DEVICE_COUNT, SCORED_CLIP_COUNT = 10, 6, 600, 96

@@ -12,10 +12,10 @@ sys.path.insert(0, str(Path(__file__).parents[2] / "benchmarks"))
 import federated_gain
 import numpy as np
 
-from dpsplit.coordinator import model_builder, optimizer
 from dpsplit.detector import gradients, preconditioner
 from dpsplit.detector.moving.gradient_inputs import generate_moving_inputs
 from dpsplit.privacy import update_mechanism
+from dpsplit.rounds.coordinator import model_builder, optimizer
 
 
 def add_momentum():

@@ -5,8 +5,8 @@ import pytest
 from msgspec.structs import replace
 
 from dpsplit.accountant import fleet_reader, records
+from dpsplit.accountant.device_list import fetch_device_records, fetch_fleet_summary
 from dpsplit.administration.operator_client import Enrollment
-from dpsplit.clients.device_list import fetch_device_records, fetch_fleet_summary
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
 from dpsplit.protocol.account_messages import CameraSettings, DevicePage, ListDevicesRequest
 from dpsplit.protocol.codec import decode_message, encode_message

@@ -5,9 +5,9 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from dpsplit.accountant.device_list import fetch_fleet_summary
 from dpsplit.accountant.server import ChargeCommitted, run_accountant
 from dpsplit.administration.operator_client import Enrollment
-from dpsplit.clients.device_list import fetch_fleet_summary
 from dpsplit.common.errors import (
     BudgetExhaustedError,
     ConflictError,

@@ -23,7 +23,6 @@ from dpsplit.administration.model_changes import log_model_change
 from dpsplit.administration.operator_client import Enrollment, open_operator_client
 from dpsplit.administration.round_restoration import compute_max_planned_cost
 from dpsplit.administration.statement_publisher import list_configured_addresses, write_initial_addresses
-from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import (
     ConflictError,
     FencedError,
@@ -34,8 +33,6 @@ from dpsplit.common.errors import (
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.configuration.privacy import MAX_FPS, PrivacySettings
 from dpsplit.configuration.rounds import AggregationHelperEndpoint, RoundSettings
-from dpsplit.coordinator.planning import plan_round
-from dpsplit.coordinator.server import run_coordinator
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.pki.enrollment import build_default_plan
@@ -44,6 +41,9 @@ from dpsplit.privacy.accounting import compute_update_cost
 from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET, get_profile
 from dpsplit.protocol.budget_messages import MAX_GRANT_S
 from dpsplit.protocol.identity import Role
+from dpsplit.rounds.clients.registry_client import RegistryClient
+from dpsplit.rounds.coordinator.planning import plan_round
+from dpsplit.rounds.coordinator.server import run_coordinator
 from dpsplit.store.interface import LATEST_VERSION_KEY, Transaction
 from dpsplit.store.rollback import UPTIME_KEY, get_witness_path
 from dpsplit.store.server import reset_store, run_store

@@ -6,8 +6,8 @@ from dpsplit.administration import backup_file
 from dpsplit.administration.restore import restore_backup
 from dpsplit.administration.restore_plan import RestoreOptions, plan_restore
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.coordinator.registry import BLOB_PREFIX, Candidate, Registry
 from dpsplit.protocol.identity import Role
+from dpsplit.rounds.coordinator.registry import BLOB_PREFIX, Candidate, Registry
 from dpsplit.store.interface import Transaction
 from dpsplit.store.records import build_key
 from dpsplit.store.server import reset_store

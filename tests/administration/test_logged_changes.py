@@ -14,12 +14,12 @@ from dpsplit.administration.model_changes import log_model_change
 from dpsplit.administration.operator_client import Enrollment, _build_transaction
 from dpsplit.administration.restore import reconcile_store
 from dpsplit.administration.restore_plan import RestoreOptions
-from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.pki.enrollment import build_default_plan, log_certificates
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Role, read_identity
+from dpsplit.rounds.clients.registry_client import RegistryClient
 from dpsplit.store.interface import Entry, Transaction
 from dpsplit.store.records import encode_record
 from tests.support.accountant import SMALL_PLAN, open_operator

@@ -18,13 +18,10 @@ from dpsplit.administration.model_changes import log_model_change
 from dpsplit.administration.operator_client import Enrollment, open_operator_client
 from dpsplit.administration.restore import reconcile_store
 from dpsplit.administration.restore_plan import RestoreOptions
-from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import ConflictError, InvalidInputError
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.configuration.privacy import MAX_FPS, PrivacySettings
 from dpsplit.configuration.rounds import AggregationHelperEndpoint
-from dpsplit.coordinator.registry import Registry
-from dpsplit.coordinator.server import run_coordinator
 from dpsplit.device.link import account_link
 from dpsplit.device.spend_record import SpendRecord
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
@@ -41,6 +38,9 @@ from dpsplit.protocol.budget_messages import (
 )
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Role
+from dpsplit.rounds.clients.registry_client import RegistryClient
+from dpsplit.rounds.coordinator.registry import Registry
+from dpsplit.rounds.coordinator.server import run_coordinator
 from dpsplit.store.backend import TARGET_BATCH_BYTES
 from dpsplit.store.interface import MAX_VALUE_BYTES, MIN_VERSION_KEY, Transaction
 from dpsplit.store.rollback import get_witness_path

@@ -14,9 +14,9 @@ from dpsplit.administration.backup_file import write_backup
 from dpsplit.administration.operator_client import Enrollment, open_operator_client
 from dpsplit.administration.restore import choose_reconciliation_path, reconcile_store
 from dpsplit.administration.restore_plan import RestoreOptions
-from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import ConflictError, UnavailableError
 from dpsplit.protocol.identity import Role
+from dpsplit.rounds.clients.registry_client import RegistryClient
 from dpsplit.store import remote_backend, service
 from dpsplit.store.interface import COMPLETE_KEY, Transaction
 from dpsplit.store.server import reset_store

@@ -7,12 +7,12 @@ import pytest
 from dpsplit.administration.backup_file import read_header, read_verified_pages, write_backup
 from dpsplit.administration.model_changes import log_model_change
 from dpsplit.approval.approver import STATE_FILE_NAME
-from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import UnavailableError
-from dpsplit.coordinator.registry import BLOB_PREFIX
-from dpsplit.coordinator.server import run_coordinator
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.protocol.identity import Role
+from dpsplit.rounds.clients.registry_client import RegistryClient
+from dpsplit.rounds.coordinator.registry import BLOB_PREFIX
+from dpsplit.rounds.coordinator.server import run_coordinator
 from dpsplit.store.blobs import delete_keys, put_blob
 from dpsplit.store.etcd.process import EtcdProcess
 from dpsplit.store.interface import Transaction

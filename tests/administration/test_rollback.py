@@ -11,13 +11,13 @@ import pytest
 from dpsplit.administration.operator_client import open_operator_client
 from dpsplit.administration.restore import reconcile_store
 from dpsplit.administration.restore_plan import RestoreOptions
-from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import ConflictError, FencedError, PermissionDeniedError, UnavailableError
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import Signed
+from dpsplit.rounds.clients.registry_client import RegistryClient
 from dpsplit.store.interface import LATEST_VERSION_KEY, ROLLBACK_KEY
 from dpsplit.store.rollback import Uptime, get_witness_path, open_witnesses, record_heartbeat
 from tests.support.accountant import DeviceRun, enroll_devices, open_operator

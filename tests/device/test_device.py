@@ -13,7 +13,6 @@ import pytest
 
 from dpsplit.accountant import ledger, records
 from dpsplit.accountant.ledger import BudgetPlan
-from dpsplit.clients.model_file import MODEL_FILE_NAME
 from dpsplit.common.errors import ConflictError, PermissionDeniedError, UnavailableError
 from dpsplit.common.version import get_software_version
 from dpsplit.configuration.endpoints import EdgeEndpoint
@@ -30,6 +29,7 @@ from dpsplit.protocol import datagrams, messages
 from dpsplit.protocol.budget_messages import OPEN_INCARNATION, OpenIncarnationResponse
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
+from dpsplit.rounds.clients.model_file import MODEL_FILE_NAME
 from dpsplit.store.interface import Transaction
 from tests.support.deployment import wait_until
 from tests.support.detection import DetectionCluster

@@ -5,10 +5,10 @@ import os
 
 import pytest
 
-from dpsplit.coordinator import model_builder
-from dpsplit.coordinator.districts import OpenRound
 from dpsplit.edge.federation import EdgeFederation
 from dpsplit.protocol.identity import Role
+from dpsplit.rounds.coordinator import model_builder
+from dpsplit.rounds.coordinator.districts import OpenRound
 from tests.support.command import start_command, wait_for_text
 from tests.support.detection import DetectionCluster
 from tests.support.round_cluster import RoundCluster

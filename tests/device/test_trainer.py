@@ -12,13 +12,13 @@ from msgspec.structs import replace
 from dpsplit.accountant.ledger import Account
 from dpsplit.accountant.records import get_account_key
 from dpsplit.accountant.server import run_accountant
-from dpsplit.aggregation.masking import build_mechanism
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.device.link_messages import CollectTrainingFrames, ComputeUpdate, DiscardTrainingFrames, UpdateComputed
 from dpsplit.device.training import trainer as trainer_module
 from dpsplit.device.training.trainer import UPLOAD_FILE_NAME, Schedule, Trainer, draw_schedule
 from dpsplit.edge.federation import EdgeFederation
 from dpsplit.privacy.accounting import compute_update_cost
+from dpsplit.privacy.aggregation.masking import build_mechanism
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import RoundParameters

@@ -5,7 +5,6 @@ import shutil
 
 import pytest
 
-from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.device.link import budget
@@ -18,6 +17,7 @@ from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty, ModelVersion
 from dpsplit.protocol.signatures import Signer, verify_statement
+from dpsplit.rounds.clients.registry_client import RegistryClient
 from dpsplit.store.interface import Transaction
 from dpsplit.transport.credentials import Credentials
 from dpsplit.transport.fleet_state import STATEMENT_FILE_NAME

@@ -3,7 +3,6 @@
 import pytest
 
 from dpsplit.common.errors import PermissionDeniedError
-from dpsplit.coordinator.registry import Registry
 from dpsplit.pki.authority import Authority
 from dpsplit.pki.certificate_requests import renew_local_credentials
 from dpsplit.pki.rotation import advance_rotation, list_lagging_hosts
@@ -11,6 +10,7 @@ from dpsplit.protocol.budget_messages import Grant
 from dpsplit.protocol.edge_messages import ANNOUNCE_EDGE, EdgeListing
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import Signer, verify_statement
+from dpsplit.rounds.coordinator.registry import Registry
 from tests.pki.test_concurrent_operators import copy_operator_directory, open_client, restart_store
 from tests.support.command import run_command_async
 from tests.support.edge_cluster import poll_until
@@ -35,7 +35,7 @@ async def test_host_renewed_by_an_old_authority_counts_as_lagging(fleet, tmp_pat
 
 
 async def test_edge_that_only_its_announcement_lists_counts_as_lagging(fleet, monkeypatch):
-    monkeypatch.setattr("dpsplit.clients.edge_list.LISTING_LIFETIME_S", 600)
+    monkeypatch.setattr("dpsplit.transport.edge_list.LISTING_LIFETIME_S", 600)
     edge, listing = fleet.deployment.build_runtime(Role.EDGE, "edge-9"), EdgeListing("edge-9", "127.0.0.1", 1, 0, 1)
     await edge.client.call_method(fleet.configuration.accountants[0], ANNOUNCE_EDGE, listing, timeout_s=60)
     async with open_client(fleet) as client:

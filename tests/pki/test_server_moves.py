@@ -7,10 +7,10 @@ import tomli_w
 
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.configuration.settings import read_toml_file
-from dpsplit.coordinator.server import run_coordinator
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.pki.helper_keys import HelperKeys
 from dpsplit.protocol.identity import Role
+from dpsplit.rounds.coordinator.server import run_coordinator
 from dpsplit.store.server import reset_store
 from dpsplit.transport.rpc_server import serve_methods
 from dpsplit.transport.statement_relay import poll_servers

@@ -7,12 +7,9 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from msgspec.structs import replace
 
-from dpsplit.aggregation.field import ELEMENT_SIZE_BYTES, decode_elements
-from dpsplit.aggregation.masking import sum_masks, unmask_sum
-from dpsplit.aggregation_helper import witness
-from dpsplit.aggregation_helper.server import open_helper_store, run_aggregation_helper
-from dpsplit.aggregation_helper.witness import AnswerWitness
 from dpsplit.common.errors import ConflictError, InvalidInputError, PermissionDeniedError
+from dpsplit.privacy.aggregation.field import ELEMENT_SIZE_BYTES, decode_elements
+from dpsplit.privacy.aggregation.masking import sum_masks, unmask_sum
 from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
@@ -22,6 +19,9 @@ from dpsplit.protocol.round_messages import (
     GET_VERIFIER_SHARES,
     HeaderList,
 )
+from dpsplit.rounds.aggregation_helper import witness
+from dpsplit.rounds.aggregation_helper.server import open_helper_store, run_aggregation_helper
+from dpsplit.rounds.aggregation_helper.witness import AnswerWitness
 from tests.support.deployment import run_role
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.rounds import UploadFactory, list_device_ids

@@ -27,13 +27,9 @@ from dpsplit.approval.signed_models import SIGNED_MODELS_FILE_NAME
 from dpsplit.audit.appearances import render_appearance
 from dpsplit.audit.copies import AuditTarget, detect_entries
 from dpsplit.audit.galleries import render_faces
-from dpsplit.clients.approval_policy import check_approval, compute_graph_digest
-from dpsplit.clients.model_file import StoredModel, write_model_file
-from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
 from dpsplit.common.files import write_file_atomically
 from dpsplit.configuration.deployment import load_configuration
-from dpsplit.coordinator.registry import Candidate, Registry
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import build_model, load_packaged_model
 from dpsplit.device.link.models import HeldModel, ModelUpdater, load_first_model
@@ -47,6 +43,10 @@ from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty, GetModelResponse, ModelVersion, RoundParameters, ServingVersion
 from dpsplit.protocol.signatures import Signer
+from dpsplit.rounds.clients.approval_policy import check_approval, compute_graph_digest
+from dpsplit.rounds.clients.model_file import StoredModel, write_model_file
+from dpsplit.rounds.clients.registry_client import RegistryClient
+from dpsplit.rounds.coordinator.registry import Candidate, Registry
 from dpsplit.store.interface import SERVING_VERSION_KEY, Transaction
 from dpsplit.store.records import RESTORE_KEY, RestoreMarker
 from tests.support.accountant import open_operator
@@ -166,7 +166,7 @@ def disk_recovery(monkeypatch):
             f"dpsplit.{module}.write_file_atomically",
             lambda *arguments: event.wait(60) and write_file_atomically(*arguments),
         )
-    monkeypatch.setattr("dpsplit.clients.model_file._WRITE_TIMEOUT_S", 0.01, raising=False)
+    monkeypatch.setattr("dpsplit.rounds.clients.model_file._WRITE_TIMEOUT_S", 0.01, raising=False)
     monkeypatch.setattr("dpsplit.transport.fleet_state._SAVE_TIMEOUT_S", 0.01, raising=False)
     yield event
     event.set()
@@ -348,7 +348,9 @@ async def test_large_change_of_the_coefficients_is_not_signed_in_several_steps(c
 async def test_import_signs_no_model_that_the_coordinator_has_substituted(cluster, tmp_path, monkeypatch):
     write_configuration(cluster, tmp_path)
     substitution = {"content": build_trained_model(1, 1e-5).content}
-    monkeypatch.setattr("dpsplit.coordinator.server.Candidate", lambda **fields: Candidate(**fields | substitution))
+    monkeypatch.setattr(
+        "dpsplit.rounds.coordinator.server.Candidate", lambda **fields: Candidate(**fields | substitution)
+    )
     arguments = ("models", "import", "packaged", "--config", tmp_path)
     assert "it is not the given model" in await run_command_async(None, *arguments, expected_status=1)
     assert (await cluster.registry.get_serving_version()).version == 1

@@ -6,7 +6,6 @@ import weakref
 import pytest
 from msgspec.structs import replace
 
-from dpsplit.aggregation.field import PRIME, decode_elements, encode_elements
 from dpsplit.common.errors import (
     ConflictError,
     InvalidInputError,
@@ -15,6 +14,7 @@ from dpsplit.common.errors import (
     UnavailableError,
 )
 from dpsplit.edge.federation import EdgeFederation
+from dpsplit.privacy.aggregation.field import PRIME, decode_elements, encode_elements
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.round_messages import (
     CONFIRM_UPLOAD,

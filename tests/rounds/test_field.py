@@ -4,9 +4,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
-from dpsplit.aggregation import field
-from dpsplit.aggregation.field import PRIME
 from dpsplit.common.errors import InvalidInputError
+from dpsplit.privacy.aggregation import field
+from dpsplit.privacy.aggregation.field import PRIME
 
 elements = st.integers(0, PRIME - 1) | st.integers(PRIME - 100, PRIME - 1)
 matrices = arrays(np.int64, (9, 9), elements=elements)

@@ -1,6 +1,6 @@
-from dpsplit.aggregation_helper.server import run_aggregation_helper
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.round_messages import GET_MASK_SUM
+from dpsplit.rounds.aggregation_helper.server import run_aggregation_helper
 from dpsplit.store.sqlite_backend import DATABASE_FILE_NAME, create_database
 from dpsplit.transport.runtime import Runtime
 from tests.rounds.test_aggregation_helper import HelperClient

@@ -3,8 +3,6 @@
 import numpy as np
 import pytest
 
-from dpsplit.coordinator import optimizer
-from dpsplit.coordinator.model_builder import ModelBuilder
 from dpsplit.detector.boxes import compute_local_boxes
 from dpsplit.detector.gradients import GradientFunction, build_examples, compute_inputs
 from dpsplit.detector.graphs import load_graphs
@@ -13,6 +11,8 @@ from dpsplit.detector.network import Network
 from dpsplit.detector.overlap import compute_iou
 from dpsplit.detector.teacher import label_frames
 from dpsplit.privacy.update_mechanism import UpdateMechanism
+from dpsplit.rounds.coordinator import optimizer
+from dpsplit.rounds.coordinator.model_builder import ModelBuilder
 from dpsplit.scenes.training_samples import render_training_sample
 from tests.support.noise import seed_noise
 from tests.support.open_bugs import OpenBugError, expect_open_bug

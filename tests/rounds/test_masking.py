@@ -2,11 +2,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from dpsplit.aggregation.field import decode_elements, sum_vectors
-from dpsplit.aggregation.masking import sum_masks, unmask_sum
-from dpsplit.aggregation_helper.server import MaskCache
 from dpsplit.common.errors import InvalidInputError
+from dpsplit.privacy.aggregation.field import decode_elements, sum_vectors
+from dpsplit.privacy.aggregation.masking import sum_masks, unmask_sum
 from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS
+from dpsplit.rounds.aggregation_helper.server import MaskCache
 from tests.support.rounds import UploadFactory, list_device_ids
 
 

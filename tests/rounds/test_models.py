@@ -12,12 +12,7 @@ import tomli_w
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from dpsplit.clients.model_file import MODEL_FILE_NAME
-from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError, UnavailableError
-from dpsplit.coordinator.model_builder import ModelBuilder
-from dpsplit.coordinator.registry import RECENT_VERSION_COUNT, Candidate, Registry
-from dpsplit.coordinator.server import run_coordinator
 from dpsplit.datasets.dataset import load_dataset
 from dpsplit.datasets.labelled_images import LabelledImage
 from dpsplit.detector.gradients import GradientFunction, build_examples
@@ -32,6 +27,11 @@ from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import GET_MODEL, MODEL_PART_BYTES, Empty, GetModelRequest, ModelVersion
 from dpsplit.protocol.round_messages import COMMIT_MODEL, CommitModelRequest
 from dpsplit.protocol.signatures import Signer
+from dpsplit.rounds.clients.model_file import MODEL_FILE_NAME
+from dpsplit.rounds.clients.registry_client import RegistryClient
+from dpsplit.rounds.coordinator.model_builder import ModelBuilder
+from dpsplit.rounds.coordinator.registry import RECENT_VERSION_COUNT, Candidate, Registry
+from dpsplit.rounds.coordinator.server import run_coordinator
 from dpsplit.scenes.training_samples import select_training_sample
 from dpsplit.store.interface import Transaction
 from dpsplit.store.records import RESTORE_KEY, RestoreMarker

@@ -10,10 +10,10 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from dpsplit.aggregation import norm_proof
-from dpsplit.aggregation.field import PRIME, decode_elements, encode_elements
-from dpsplit.aggregation.norm_proof import POINT_COUNT, PROJECTION_COUNT, NormProof
 from dpsplit.common.errors import InvalidInputError
+from dpsplit.privacy.aggregation import norm_proof
+from dpsplit.privacy.aggregation.field import PRIME, decode_elements, encode_elements
+from dpsplit.privacy.aggregation.norm_proof import POINT_COUNT, PROJECTION_COUNT, NormProof
 from dpsplit.privacy.update_mechanism import MAX_NORM_BOUND_STEPS
 from dpsplit.protocol.round_messages import GET_VERIFIER_SHARES, MAX_VALUE_COUNT, MAX_VERIFIER_SHARE_COUNT, SEND_UPLOAD
 from tests.support.rounds import build_vector, build_wrapped_vector

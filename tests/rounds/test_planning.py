@@ -3,17 +3,17 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from dpsplit.configuration.rounds import RoundSettings
-from dpsplit.coordinator.absences import update_absences
-from dpsplit.coordinator.planning import (
+from dpsplit.device.training.trainer import _MAX_SPREAD_S
+from dpsplit.privacy.accounting import COST_PER_RHO, compute_update_cost
+from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET, PROFILE_EPSILONS, get_profile
+from dpsplit.rounds.coordinator.absences import update_absences
+from dpsplit.rounds.coordinator.planning import (
     MIN_UPDATE_COST,
     compute_closing_time,
     compute_grace_period,
     count_replacements,
     plan_round,
 )
-from dpsplit.device.training.trainer import _MAX_SPREAD_S
-from dpsplit.privacy.accounting import COST_PER_RHO, compute_update_cost
-from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET, PROFILE_EPSILONS, get_profile
 from tests.support.rounds import list_device_ids
 
 MAX_UPDATE_COST = get_profile("balanced").max_update_cost

@@ -9,14 +9,14 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from dpsplit.common.errors import DpsplitError, NotFoundError, UnavailableError
-from dpsplit.coordinator.registry import Candidate, Registry, SigningKeys
-from dpsplit.coordinator.server import run_coordinator
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import ServingVersion
 from dpsplit.protocol.round_messages import Contribution, Manifest
 from dpsplit.protocol.signatures import Signed
+from dpsplit.rounds.coordinator.registry import Candidate, Registry, SigningKeys
+from dpsplit.rounds.coordinator.server import run_coordinator
 from dpsplit.store.blobs import delete_keys
 from dpsplit.store.interface import Transaction
 from dpsplit.store.records import RESTORE_KEY, RestoreMarker
@@ -100,7 +100,7 @@ async def test_every_version_keeps_its_weights(registry):
 
 @pytest.mark.parametrize("base_version", [1, 2, 99])
 async def test_expired_model_is_a_small_delta_unless_its_base_is_missing(registry, store, monkeypatch, base_version):
-    monkeypatch.setattr("dpsplit.coordinator.registry.RECENT_VERSION_COUNT", 1)
+    monkeypatch.setattr("dpsplit.rounds.coordinator.registry.RECENT_VERSION_COUNT", 1)
     contents = [load_packaged_model().content, *(build_trained_model(seed, 1).content for seed in range(4))]
     for version, content in enumerate(contents, 1):
         await registry.commit_version(
@@ -150,7 +150,7 @@ async def test_version_that_is_committed_with_the_previous_key_is_signed_again(d
 
 
 async def test_running_coordinator_keeps_renewing_signatures(deployment, store, monkeypatch):
-    monkeypatch.setattr("dpsplit.coordinator.server._RESTORE_POLL_INTERVAL_S", 0.05)
+    monkeypatch.setattr("dpsplit.rounds.coordinator.server._RESTORE_POLL_INTERVAL_S", 0.05)
     monkeypatch.setattr(Registry, "renew_signatures", renew_signatures := AsyncMock())
     async with run_role(run_coordinator, deployment.build_runtime(Role.COORDINATOR)):
         await wait_until(lambda: renew_signatures.await_count > 1)

@@ -5,11 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from dpsplit.aggregation.round_state import CLOSE_EVENTS, FixedSum
-from dpsplit.aggregation_helper import witness
 from dpsplit.common.errors import InvalidInputError, UnavailableError
-from dpsplit.coordinator import collector, election, leader
-from dpsplit.coordinator.round_log import RoundLog
+from dpsplit.privacy.aggregation.round_state import CLOSE_EVENTS, FixedSum
 from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.health_messages import GET_HEALTH
@@ -17,6 +14,9 @@ from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.round_messages import GET_MASK_SUM, GET_ROUND, GET_VERIFIER_SHARES, SUM_UPLOADS, HeaderList
 from dpsplit.protocol.signatures import Signed
+from dpsplit.rounds.aggregation_helper import witness
+from dpsplit.rounds.coordinator import collector, election, leader
+from dpsplit.rounds.coordinator.round_log import RoundLog
 from dpsplit.store.interface import Transaction
 from dpsplit.store.records import RESTORE_KEY, RestoreMarker
 from dpsplit.transport.network import Network

@@ -7,12 +7,12 @@ from hypothesis import settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, initialize, invariant, rule, run_state_machine_as_test
 
-from dpsplit.aggregation import round_state
-from dpsplit.aggregation.round_state import FixedSum
 from dpsplit.common.errors import ConflictError
-from dpsplit.coordinator.upload_table import UploadTable
+from dpsplit.privacy.aggregation import round_state
+from dpsplit.privacy.aggregation.round_state import FixedSum
 from dpsplit.protocol.round_messages import StoredUpload, UploadHeader
 from dpsplit.protocol.signatures import Signed
+from dpsplit.rounds.coordinator.upload_table import UploadTable
 
 EDGE_NAMES = ("a", "b", "c")
 VALID, FORGED = b"valid", b"forged"

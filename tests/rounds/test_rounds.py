@@ -7,14 +7,14 @@ import numpy as np
 import pytest
 
 from dpsplit.common.errors import InvalidInputError, UnavailableError
-from dpsplit.coordinator import districts, leader, model_builder, round_backoff
-from dpsplit.coordinator.replacement_log import ReplacementLog
-from dpsplit.coordinator.round_log import RoundLog
 from dpsplit.detector.model import parse_model
 from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS
 from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty, ServingVersion
+from dpsplit.rounds.coordinator import districts, leader, model_builder, round_backoff
+from dpsplit.rounds.coordinator.replacement_log import ReplacementLog
+from dpsplit.rounds.coordinator.round_log import RoundLog
 from dpsplit.store.client import StoreClient
 from tests.support.accountant import open_operator
 from tests.support.approval import sign_model

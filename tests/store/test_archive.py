@@ -8,12 +8,12 @@ import shutil
 import pytest
 
 from dpsplit.common.errors import ConflictError
-from dpsplit.coordinator.registry import Candidate, Registry
 from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.round_messages import Contribution, Manifest
 from dpsplit.protocol.signatures import Signed
+from dpsplit.rounds.coordinator.registry import Candidate, Registry
 from dpsplit.store.backend import NEW_SNAPSHOT, TARGET_BATCH_BYTES
 from dpsplit.store.etcd import archiving_backend
 from dpsplit.store.etcd.archive import ARCHIVE_DIRECTORY_NAME

@@ -1,7 +1,7 @@
-from dpsplit.aggregation_helper import server
-from dpsplit.aggregation_helper.server import ANSWER_KEY
 from dpsplit.pki.helper_keys import initialize_helper
 from dpsplit.protocol.identity import Role
+from dpsplit.rounds.aggregation_helper import server
+from dpsplit.rounds.aggregation_helper.server import ANSWER_KEY
 from dpsplit.store.blobs import get_blob, put_blob
 from dpsplit.store.interface import ABSENT_REVISION, Transaction
 from dpsplit.transport.runtime import Runtime

@@ -11,13 +11,13 @@ from pathlib import Path
 import pytest
 import tomli_w
 
-from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import InvalidInputError, UnavailableError
-from dpsplit.coordinator.server import run_coordinator
 from dpsplit.monitoring.status import StatusPoller
 from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
+from dpsplit.rounds.clients.registry_client import RegistryClient
+from dpsplit.rounds.coordinator.server import run_coordinator
 from dpsplit.store.etcd.directory import MemberDirectory, MemberState
 from dpsplit.store.etcd.messages import collect_statuses
 from dpsplit.store.interface import MAX_VALUE_BYTES, Transaction
@@ -140,8 +140,8 @@ async def test_full_store_warns_first_serves_backups_and_recovers(deployment):
 
 @pytest.mark.parametrize("deployment_options", [ETCD])
 async def test_rounds_stop_while_accountants_can_still_write(deployment, monkeypatch):
-    monkeypatch.setattr("dpsplit.coordinator.store_space._POLL_INTERVAL_S", 0.1)
-    monkeypatch.setattr("dpsplit.coordinator.leader.compute_poll_interval", lambda interval_s: 0.1)
+    monkeypatch.setattr("dpsplit.rounds.coordinator.store_space._POLL_INTERVAL_S", 0.1)
+    monkeypatch.setattr("dpsplit.rounds.coordinator.leader.compute_poll_interval", lambda interval_s: 0.1)
     set_quota(deployment, 32)
     monitor = deployment.build_runtime(Role.MONITOR)
     async with (

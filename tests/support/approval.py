@@ -2,12 +2,12 @@
 
 import numpy as np
 
-from dpsplit.clients.approval_policy import compute_graph_digest
-from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.protocol.approval import Approval, sign_approval
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import ServingVersion
+from dpsplit.rounds.clients.approval_policy import compute_graph_digest
+from dpsplit.rounds.clients.registry_client import RegistryClient
 
 
 def build_trained_model(seed=0, deviation=0.01):

@@ -9,11 +9,7 @@ import contextlib
 import functools
 
 from dpsplit.accountant import ledger, records
-from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.events import Ready
-from dpsplit.coordinator import model_builder
-from dpsplit.coordinator.districts import OpenRound
-from dpsplit.coordinator.round_log import RoundLog
 from dpsplit.edge.federation import EdgeFederation
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.launcher.roles import load_entry_point
@@ -21,6 +17,10 @@ from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.round_messages import SEND_UPLOAD
+from dpsplit.rounds.clients.registry_client import RegistryClient
+from dpsplit.rounds.coordinator import model_builder
+from dpsplit.rounds.coordinator.districts import OpenRound
+from dpsplit.rounds.coordinator.round_log import RoundLog
 from dpsplit.store.interface import Transaction
 from dpsplit.transport.rpc_server import serve_methods
 from tests.support.deployment import Deployment, run_role, wait_until

@@ -4,8 +4,8 @@ import math
 
 import numpy as np
 
-from dpsplit.aggregation.field import PRIME
-from dpsplit.aggregation.masking import VerifiedRound
+from dpsplit.privacy.aggregation.field import PRIME
+from dpsplit.privacy.aggregation.masking import VerifiedRound
 from dpsplit.protocol.budget_messages import Receipt
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import RoundParameters

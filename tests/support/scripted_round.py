@@ -6,11 +6,11 @@ from typing import NamedTuple
 import numpy as np
 
 from dpsplit.accountant import ledger
-from dpsplit.aggregation import events
-from dpsplit.aggregation.field import PRIME, convert_to_signed, encode_elements
-from dpsplit.aggregation.masking import build_mechanism, sum_masks
 from dpsplit.device.events import UploadCreated
 from dpsplit.privacy.accounting import compute_update_cost
+from dpsplit.privacy.aggregation import events
+from dpsplit.privacy.aggregation.field import PRIME, convert_to_signed, encode_elements
+from dpsplit.privacy.aggregation.masking import build_mechanism, sum_masks
 from dpsplit.protocol import budget_messages, messages, round_messages
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.round_messages import Commitment, Contribution, Manifest, SumUploadsRequest, Upload, UploadHeader

@@ -16,7 +16,6 @@ import statistics
 from types import SimpleNamespace
 from unittest import mock
 
-from dpsplit.clients.edge_list import EdgeList
 from dpsplit.common.errors import NoSpareCapacityError, UnavailableError
 from dpsplit.common.tasks import sleep_until_tick
 from dpsplit.configuration.endpoints import EdgeEndpoint
@@ -37,6 +36,7 @@ from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import GET_CALL_KEY
 from dpsplit.protocol.signatures import Signed
 from dpsplit.transport.datagram_server import MAX_QUEUE_TIME_S
+from dpsplit.transport.edge_list import EdgeList
 from tests.support.camera_description import CAMERA
 
 FPS = 15

@@ -3,13 +3,13 @@
 import pydantic
 import pytest
 
-from dpsplit.clients.edge_list import EdgeList, merge_edges
 from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.configuration.endpoints import EdgeEndpoint
 from dpsplit.protocol.edge_messages import EdgeListing
 from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.messages import Empty
+from dpsplit.transport.edge_list import EdgeList, merge_edges
 
 INVALID_HOSTS = ["127.0.0.1:80", "127.0.0.1 ", "https://localhost", "[::1]", "", "süd.invalid", "a..b", "a%b"]
 

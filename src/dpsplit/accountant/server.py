@@ -17,7 +17,6 @@ from dpsplit.accountant import ledger, records
 from dpsplit.accountant.fleet_reader import FleetReader
 from dpsplit.accountant.lease_clock import LeaseClock
 from dpsplit.accountant.ledger import Account
-from dpsplit.clients.edge_list import EdgeList
 from dpsplit.common.errors import (
     BudgetExhaustedError,
     DpsplitError,
@@ -41,6 +40,7 @@ from dpsplit.store.client import connect_store
 from dpsplit.store.interface import ABSENT_REVISION, Store, Transaction
 from dpsplit.store.records import encode_record
 from dpsplit.store.rollback import describe_rollback
+from dpsplit.transport.edge_list import EdgeList
 from dpsplit.transport.rpc_server import Handlers, serve_methods
 from dpsplit.transport.runtime import Runtime
 

@@ -16,7 +16,6 @@ import msgspec
 from dpsplit.accountant.records import ACCOUNT_PREFIX
 from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, NotFoundError, UnavailableError
 from dpsplit.common.files import open_file_atomically
-from dpsplit.coordinator.registry import VERSION_PREFIX, VersionRecord
 from dpsplit.counts.clients.feed_client import group_services, map_partitions
 from dpsplit.counts.feed.camera_setups import CAMERA_PREFIX
 from dpsplit.counts.feed.hourly.files import check_content
@@ -29,6 +28,7 @@ from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import ServingVersion
 from dpsplit.protocol.partitions import Partition
 from dpsplit.protocol.sum_messages import MAX_HOURLY_FILE_BYTES, HourlyContent
+from dpsplit.rounds.coordinator.registry import VERSION_PREFIX, VersionRecord
 from dpsplit.store.blobs import get_blob
 from dpsplit.store.etcd.references import BLOB_KEY_PATTERN
 from dpsplit.store.interface import (

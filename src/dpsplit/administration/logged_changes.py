@@ -11,9 +11,9 @@ from dpsplit.accountant.ledger import Account
 from dpsplit.administration import group_changes
 from dpsplit.administration.change_log import Change, read_changes
 from dpsplit.configuration.deployment import Configuration
-from dpsplit.coordinator.registry import VERSION_PREFIX, VersionRecord
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.identity import Role
+from dpsplit.rounds.coordinator.registry import VERSION_PREFIX, VersionRecord
 from dpsplit.store.label_records import LABEL_ACTION
 from dpsplit.store.records import decode_record
 from dpsplit.store.statement_records import HEADER_KEY, decode_statement

@@ -5,11 +5,11 @@ from collections.abc import Iterable
 from dpsplit.accountant import records
 from dpsplit.administration.change_log import Change, append_change
 from dpsplit.administration.operator_client import OperatorClient
-from dpsplit.coordinator.registry import BLOB_PREFIX, VERSION_PREFIX, VersionRecord
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.approval import Approval
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.messages import ServingVersion
+from dpsplit.rounds.coordinator.registry import BLOB_PREFIX, VERSION_PREFIX, VersionRecord
 from dpsplit.store.blobs import get_blob_prefix
 from dpsplit.store.interface import LATEST_VERSION_KEY, SERVING_VERSION_KEY, Store
 from dpsplit.store.records import build_key, decode_record, read_latest_entry, read_serving_entry

@@ -41,9 +41,9 @@ from dpsplit.common.errors import ConflictError
 from dpsplit.common.events import Event
 from dpsplit.common.files import create_private_directory
 from dpsplit.configuration.deployment import Configuration
-from dpsplit.coordinator.round_log import RoundLog
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
 from dpsplit.protocol.budget_messages import MAX_GRANT_S
+from dpsplit.rounds.coordinator.round_log import RoundLog
 from dpsplit.store.interface import COMPLETE_KEY, ROLLBACK_KEY, Transaction
 from dpsplit.store.records import encode_record, iterate_current_pages, read_latest_entry, read_serving_entry
 from dpsplit.store.service import STATE_LIFETIME_S

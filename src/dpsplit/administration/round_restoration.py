@@ -6,9 +6,9 @@ from collections.abc import Mapping, Sequence
 from dpsplit.accountant.ledger import Account
 from dpsplit.administration.logged_changes import CLOCK_MARGIN_S
 from dpsplit.configuration.rounds import RoundSettings
-from dpsplit.coordinator.planning import MIN_UPDATE_COST, estimate_remaining_uploads
-from dpsplit.coordinator.round_log import RoundLog
 from dpsplit.protocol.codec import encode_message
+from dpsplit.rounds.coordinator.planning import MIN_UPDATE_COST, estimate_remaining_uploads
+from dpsplit.rounds.coordinator.round_log import RoundLog
 from dpsplit.store.interface import MIN_VERSION_KEY, Store
 from dpsplit.store.records import RESTORE_KEY, RestoreMarker, read_latest_entry, read_restore_marker
 

@@ -15,8 +15,6 @@ from dpsplit.administration.operator_client import open_operator_client
 from dpsplit.approval import DEFAULT_MAX_NORM
 from dpsplit.approval.inspection import Inspector, Measurements
 from dpsplit.approval.signed_models import SignedModels
-from dpsplit.clients.approval_policy import MISSING_KEY_REASON, check_approval, compute_graph_digest
-from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, NotFoundError, PermissionDeniedError
 from dpsplit.common.files import MAX_MODEL_BYTES, read_bounded_file, write_file_atomically
 from dpsplit.configuration.deployment import Configuration
@@ -36,6 +34,8 @@ from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.groups import read_serial
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import ModelVersion, ServingVersion
+from dpsplit.rounds.clients.approval_policy import MISSING_KEY_REASON, check_approval, compute_graph_digest
+from dpsplit.rounds.clients.registry_client import RegistryClient
 from dpsplit.transport.runtime import Runtime
 from dpsplit.transport.statement_relay import poll_servers
 

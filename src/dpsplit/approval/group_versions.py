@@ -17,12 +17,12 @@ from dpsplit.administration.group_changes import GroupEditor, Members, describe_
 from dpsplit.administration.model_changes import log_model_change
 from dpsplit.approval.approver import Approver
 from dpsplit.approval.inspection import Inspector
-from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import ConflictError, InvalidInputError
 from dpsplit.detector.model import Model, parse_model
 from dpsplit.pki.approval_key import KEY_FILE_NAME
 from dpsplit.protocol.groups import DeviceKeys, Rule, Selector, SettingKind, compute_device_keys, read_serial
 from dpsplit.protocol.messages import ServingVersion
+from dpsplit.rounds.clients.registry_client import RegistryClient
 
 MAX_VERSION_RULE_COUNT = 16  # every worker of every edge holds each of these versions
 

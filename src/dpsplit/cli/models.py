@@ -32,9 +32,9 @@ if TYPE_CHECKING:
     from dpsplit.administration.operator_client import OperatorClient
     from dpsplit.approval.approver import Verdict
     from dpsplit.approval.inspection import Inspector
-    from dpsplit.clients.registry_client import RegistryClient
     from dpsplit.detector.model import Model
     from dpsplit.protocol.messages import ModelVersion
+    from dpsplit.rounds.clients.registry_client import RegistryClient
 
 app = CommandGroup("List, export, import, approve and roll back model versions.")
 
@@ -101,8 +101,8 @@ ApprovalGroup = Annotated[_ApprovalOptions, OptionGroup(_ApprovalOptions)]
 def _run_with_registry(
     runtime: OperatorRuntime, operation: Callable[["RegistryClient"], Awaitable[ResultT]], reason: str = ""
 ) -> ResultT:
-    from dpsplit.clients.registry_client import RegistryClient
     from dpsplit.protocol.account_messages import check_reason
+    from dpsplit.rounds.clients.registry_client import RegistryClient
 
     check_reason(reason)
     try:

@@ -13,7 +13,6 @@ import time
 
 from msgspec.structs import replace
 
-from dpsplit.clients.edge_list import merge_edges
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.tasks import run_concurrently, run_for_each, sleep_until_tick
 from dpsplit.configuration.endpoints import Endpoint
@@ -25,6 +24,7 @@ from dpsplit.edge.worker_state import WorkerState
 from dpsplit.protocol.edge_messages import ANNOUNCE_EDGE, LIST_EDGES, LISTING_LIFETIME_S, EdgeListing
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.messages import Empty
+from dpsplit.transport.edge_list import merge_edges
 from dpsplit.transport.rpc_server import Handlers
 from dpsplit.transport.runtime import Runtime
 

@@ -5,8 +5,6 @@ import os
 import time
 from collections.abc import Sequence
 
-from dpsplit.aggregation.field import ELEMENT_SIZE_BYTES, Elements, decode_elements, sum_vectors
-from dpsplit.aggregation.masking import VerifiedRound
 from dpsplit.common.errors import (
     ConflictError,
     InvalidInputError,
@@ -14,6 +12,8 @@ from dpsplit.common.errors import (
     PermissionDeniedError,
     UnavailableError,
 )
+from dpsplit.privacy.aggregation.field import ELEMENT_SIZE_BYTES, Elements, decode_elements, sum_vectors
+from dpsplit.privacy.aggregation.masking import VerifiedRound
 from dpsplit.protocol.round_messages import MAX_VERIFIER_SHARE_COUNT, RoundAnnouncement, StoredUpload, Upload
 
 

@@ -4,12 +4,12 @@ import math
 import time
 from collections.abc import Awaitable, Callable, Collection, Mapping
 
-from dpsplit.aggregation.field import encode_elements
-from dpsplit.aggregation.masking import VerifiedRound
 from dpsplit.common.errors import ConflictError, UnavailableError
 from dpsplit.detector.model import Model
 from dpsplit.edge.district_sum import DistrictSum
 from dpsplit.edge.model_cache import ModelCache
+from dpsplit.privacy.aggregation.field import encode_elements
+from dpsplit.privacy.aggregation.masking import VerifiedRound
 from dpsplit.protocol import round_messages
 from dpsplit.protocol.identity import Identity
 from dpsplit.protocol.messages import GET_MODEL, Empty

@@ -7,9 +7,6 @@ import logging
 import time
 from collections.abc import Awaitable, Callable
 
-from dpsplit.clients.approval_policy import check_approval
-from dpsplit.clients.model_file import ModelFileWriter, StoredModel, read_model_file
-from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import DpsplitError, InvalidInputError, NotFoundError, UnavailableError
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.configuration.endpoints import Endpoint
@@ -21,6 +18,9 @@ from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.messages import GET_MODEL, GetModelRequest, GetModelResponse, ModelVersion
 from dpsplit.protocol.model_download import ModelDownload
 from dpsplit.protocol.signatures import Signed
+from dpsplit.rounds.clients.approval_policy import check_approval
+from dpsplit.rounds.clients.model_file import ModelFileWriter, StoredModel, read_model_file
+from dpsplit.rounds.clients.registry_client import RegistryClient
 from dpsplit.transport.runtime import Runtime
 
 _MAX_POLL_INTERVAL_S = 2.0

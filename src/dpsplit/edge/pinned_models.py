@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Mapping
 
-from dpsplit.clients.model_file import StoredModel, read_model_file, write_model_file
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.tasks import sleep_until_tick, wait_with_timeout
 from dpsplit.detector.model import Model
@@ -12,6 +11,7 @@ from dpsplit.edge.model_cache import ModelCache
 from dpsplit.edge.model_transfers import OfferedModel
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import ServingVersion
+from dpsplit.rounds.clients.model_file import StoredModel, read_model_file, write_model_file
 from dpsplit.transport.runtime import Runtime
 
 _FILE_NAME = "pinned-model-{}.msgpack"

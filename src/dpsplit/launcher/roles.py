@@ -33,8 +33,8 @@ SERVER_ROLES = tuple(role for stage in START_STAGES for role in stage)
 _ENTRY_POINT_NAMES = {
     Role.STORE: "dpsplit.store.server:run_store",
     Role.ACCOUNTANT: "dpsplit.accountant.server:run_accountant",
-    Role.AGGREGATION_HELPER: "dpsplit.aggregation_helper.server:run_aggregation_helper",
-    Role.COORDINATOR: "dpsplit.coordinator.server:run_coordinator",
+    Role.AGGREGATION_HELPER: "dpsplit.rounds.aggregation_helper.server:run_aggregation_helper",
+    Role.COORDINATOR: "dpsplit.rounds.coordinator.server:run_coordinator",
     Role.FEED: "dpsplit.counts.feed.server:run_feed_service",
     Role.EDGE: "dpsplit.edge.server:run_edge",
 }

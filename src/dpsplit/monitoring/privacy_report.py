@@ -8,13 +8,13 @@ import msgspec
 
 from dpsplit.accountant.summary import build_device_record, has_device_run, summarize_fleet
 from dpsplit.administration.operator_client import OperatorClient
-from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.counts.feed.camera_setups import list_actions
 from dpsplit.detector.model import Model, load_packaged_model, parse_model
 from dpsplit.monitoring import audit_records, camera_guarantees
 from dpsplit.privacy.accounting import DEFAULT_DELTA, convert_cost_to_epsilon, convert_cost_to_rho
 from dpsplit.privacy.guarantees import compute_guarantees, compute_limits
 from dpsplit.protocol.account_messages import BudgetTotals, FleetSummary
+from dpsplit.rounds.clients.registry_client import RegistryClient
 from dpsplit.transport.rpc_client import retry_unavailable
 
 CLAIMS = {

@@ -9,8 +9,7 @@ from typing import Any
 
 import msgspec
 
-from dpsplit.clients.device_list import fetch_fleet_summary
-from dpsplit.clients.edge_list import merge_edges
+from dpsplit.accountant.device_list import fetch_fleet_summary
 from dpsplit.common.errors import DpsplitError
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.counts.clients.feed_client import call_feed_service
@@ -28,6 +27,7 @@ from dpsplit.store.etcd.messages import GET_MEMBER_STATUS, MemberStatus
 from dpsplit.transport.certificate_validity import OwnValidity
 from dpsplit.transport.credentials import EXPIRY_WARNING_DAYS, describe_expiry
 from dpsplit.transport.datagram_client import probe_datagram_port
+from dpsplit.transport.edge_list import merge_edges
 from dpsplit.transport.runtime import Runtime
 from dpsplit.transport.statement_relay import poll_servers
 

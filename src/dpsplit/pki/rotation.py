@@ -13,10 +13,8 @@ import msgspec
 
 from dpsplit.administration.operator_client import OperatorClient
 from dpsplit.administration.statement_publisher import list_servers
-from dpsplit.clients.edge_list import merge_edges
 from dpsplit.common.errors import ConflictError, DpsplitError
 from dpsplit.configuration.endpoints import Endpoint
-from dpsplit.coordinator.registry import Registry, SigningKeys
 from dpsplit.pki.authority import CERTIFICATE_LIFETIME_DAYS, ROTATED_ROLES, Authority, Rotation, Step, get_step
 from dpsplit.pki.authority_checks import check_authority, check_authority_keys, check_authority_number
 from dpsplit.protocol.edge_messages import LIST_EDGES, EdgeListing
@@ -24,6 +22,8 @@ from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.signatures import Trust
+from dpsplit.rounds.coordinator.registry import Registry, SigningKeys
+from dpsplit.transport.edge_list import merge_edges
 from dpsplit.transport.rpc_client import retry_unavailable
 
 _MAX_NAMED_HOST_COUNT = 10

@@ -22,7 +22,6 @@ from typing import BinaryIO
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
-from dpsplit.aggregation.masking import SEALING_SUITE, SEED_SIZE_BYTES, sum_masks
 from dpsplit.audit.canary import find_canary
 from dpsplit.common import files
 from dpsplit.configuration.deployment import Configuration
@@ -36,6 +35,7 @@ from dpsplit.detector.view import CameraView
 from dpsplit.device.frames import Camera
 from dpsplit.launcher.initialization import OPERATOR_NAME
 from dpsplit.launcher.local_configuration import generate_free_ports
+from dpsplit.privacy.aggregation.masking import SEALING_SUITE, SEED_SIZE_BYTES, sum_masks
 from dpsplit.privacy.levels import LEVEL_COSTS
 from dpsplit.privacy.release import create_release
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT, UpdateMechanism

@@ -10,13 +10,13 @@ import msgspec
 from dpsplit.accountant.ledger import Account
 from dpsplit.accountant.records import get_account_key
 from dpsplit.administration.operator_client import open_operator_client
-from dpsplit.clients.registry_client import RegistryClient
 from dpsplit.common.errors import DpsplitError, InvalidInputError, UnavailableError
 from dpsplit.common.files import write_file_atomically
 from dpsplit.detector.model import load_initial_model
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.messages import Empty, ModelVersion
 from dpsplit.protocol.round_messages import GET_COORDINATOR_STATUS, Manifest, RoundOutcome
+from dpsplit.rounds.clients.registry_client import RegistryClient
 from dpsplit.simulation.history import read_run_record
 from dpsplit.store.backend import MAX_BATCH_ITEM_COUNT
 from dpsplit.store.interface import LATEST_VERSION_KEY, ROUND_KEY

@@ -5,7 +5,7 @@ import functools
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.aggregation.field import ELEMENT_SIZE_BYTES, PRIME
+from dpsplit.privacy.aggregation.field import ELEMENT_SIZE_BYTES, PRIME
 
 _LIMB_FACTORS = (1, 2**16, 2**32)
 _WEIGHT_MODULUS = 2**24 - 3  # The sum of 2^17 products of a limb and a weight fits an int64.

@@ -18,7 +18,6 @@ from typing import Annotated, Any
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.clients.model_file import MODEL_FILE_NAME, ModelFileWriter, StoredModel
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.files import get_temporary_path, write_file_atomically
 from dpsplit.device import link_messages
@@ -35,6 +34,7 @@ from dpsplit.device.transitions import Action, DeliverResult, Input, ReportState
 from dpsplit.flat_objects import ArrayOf, FlatObject, declare_fields
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.datagrams import DEADLINE_MS, get_digest_prefix
+from dpsplit.rounds.clients.model_file import MODEL_FILE_NAME, ModelFileWriter, StoredModel
 from dpsplit.simulation.compiler import interpret_function
 from dpsplit.simulation.fault_table import FaultTable
 from dpsplit.simulation.fleet import DevicePlan

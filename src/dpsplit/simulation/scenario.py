@@ -9,12 +9,12 @@ from typing import Annotated, Any, Literal, Self
 
 from pydantic import BeforeValidator, Field, model_validator
 
-from dpsplit.aggregation.round_state import CLOSE_EVENTS
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.configuration.privacy import MAX_FPS
 from dpsplit.configuration.settings import Keyword, RelativePath, Settings, fold_case, load_settings
 from dpsplit.launcher.roles import SERVER_ROLES
 from dpsplit.privacy import profiles
+from dpsplit.privacy.aggregation.round_state import CLOSE_EVENTS
 from dpsplit.protocol.identity import Role
 from dpsplit.scenes.clips import Condition
 from dpsplit.simulation.trace import load_trace

@@ -17,7 +17,7 @@ from typing import NoReturn, TypeVar
 
 import prometheus_client
 
-from dpsplit.clients.device_list import fetch_device_records
+from dpsplit.accountant.device_list import fetch_device_records
 from dpsplit.common.errors import DpsplitError, InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently, run_with_shutdown, wait_with_timeout

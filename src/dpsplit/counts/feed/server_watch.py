@@ -7,7 +7,6 @@ import itertools
 from collections.abc import Callable
 from typing import NoReturn
 
-from dpsplit.clients.edge_list import merge_edges
 from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.counts.feed.catch_up import CatchUp
@@ -16,6 +15,7 @@ from dpsplit.protocol.edge_messages import LIST_EDGES
 from dpsplit.protocol.health_messages import GET_HEALTH, HEALTH_CHECK_TIMEOUT_S, LIST_OUTDATED_DEVICES
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
+from dpsplit.transport.edge_list import merge_edges
 from dpsplit.transport.rpc_client import ReplicaClient
 from dpsplit.transport.runtime import Runtime
 

@@ -9,7 +9,7 @@ from typing import Any, Literal, NamedTuple
 
 import msgspec
 
-from dpsplit.clients.device_list import fetch_device_records
+from dpsplit.accountant.device_list import fetch_device_records
 from dpsplit.common.errors import ConflictError, InvalidInputError
 from dpsplit.common.files import read_bounded_file
 from dpsplit.counts.clients.feed_client import call_feed_service, group_services, map_partitions

@@ -13,13 +13,13 @@ import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
 from typing import Any, TypeVar
 
-from dpsplit.clients.edge_list import merge_edges
 from dpsplit.common.errors import DpsplitError
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol.datagrams import compute_edge_key
 from dpsplit.protocol.edge_messages import LIST_EDGES, EdgeListing
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import GET_CALL_KEY, Empty
+from dpsplit.transport.edge_list import merge_edges
 from dpsplit.transport.rpc_client import ReplicaClient
 from dpsplit.transport.runtime import Runtime
 

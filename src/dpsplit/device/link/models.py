@@ -13,8 +13,6 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from typing import TypeVar
 
-from dpsplit.clients.approval_policy import check_approval
-from dpsplit.clients.model_file import MODEL_FILE_NAME, ModelFileWriter, StoredModel, read_model_file
 from dpsplit.common.errors import DpsplitError, InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.configuration.endpoints import Endpoint
@@ -28,6 +26,8 @@ from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.model_download import ModelDownload
 from dpsplit.protocol.signatures import Signed, verify_statement
+from dpsplit.rounds.clients.approval_policy import check_approval
+from dpsplit.rounds.clients.model_file import MODEL_FILE_NAME, ModelFileWriter, StoredModel, read_model_file
 from dpsplit.transport.rpc_client import find_unanswered_role, generate_backoff_delays
 from dpsplit.transport.runtime import Runtime
 

@@ -12,7 +12,6 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.aggregation.masking import VerifiedRound
 from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, UnavailableError
 from dpsplit.common.files import read_bounded_file, write_file_atomically
 from dpsplit.configuration.endpoints import Endpoint
@@ -21,6 +20,7 @@ from dpsplit.device.events import ParentSelected, UploadCreated, UploadSent, Upl
 from dpsplit.device.link_messages import CollectTrainingFrames, ComputeUpdate, DiscardTrainingFrames, UpdateComputed
 from dpsplit.device.spend_record import SpendRecord
 from dpsplit.device.training.uploads import StoredUpload, build_upload, check_round
+from dpsplit.privacy.aggregation.masking import VerifiedRound
 from dpsplit.protocol.budget_messages import CHARGE_UPDATE, ChargeUpdateRequest
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role

@@ -6,10 +6,10 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from dpsplit.aggregation.masking import VerifiedRound
 from dpsplit.common.errors import PermissionDeniedError
 from dpsplit.configuration.deployment import Configuration
 from dpsplit.privacy.accounting import compute_update_cost
+from dpsplit.privacy.aggregation.masking import VerifiedRound
 from dpsplit.protocol.round_messages import Commitment, Upload, UploadHeader, compute_upload_digest
 from dpsplit.protocol.signatures import Signed
 

@@ -11,10 +11,10 @@ from typing import TypeVar
 
 import msgspec
 
-from dpsplit.aggregation.events import VersionCommitted
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.common.files import write_file_atomically
 from dpsplit.common.parallel import count_cores
+from dpsplit.privacy.aggregation.events import VersionCommitted
 from dpsplit.protocol.identity import Role
 from dpsplit.simulation.checker import (
     budgets,

@@ -9,9 +9,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.aggregation.events import AnswerSent, AnswerStored, DistrictsSummed, SumUnmasked, UploadsRejected
-from dpsplit.aggregation.field import PRIME
-from dpsplit.aggregation.masking import build_mechanism
+from dpsplit.privacy.aggregation.events import AnswerSent, AnswerStored, DistrictsSummed, SumUnmasked, UploadsRejected
+from dpsplit.privacy.aggregation.field import PRIME
+from dpsplit.privacy.aggregation.masking import build_mechanism
 from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.messages import RoundParameters

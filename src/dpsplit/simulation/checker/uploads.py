@@ -5,7 +5,7 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.aggregation.masking import build_mechanism
+from dpsplit.privacy.aggregation.masking import build_mechanism
 from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS
 from dpsplit.simulation.checker import statistics
 from dpsplit.simulation.checker.device_history import DeviceHistory

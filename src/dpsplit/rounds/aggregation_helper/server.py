@@ -14,19 +14,19 @@ import numpy as np
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from msgspec import Struct
 
-from dpsplit.aggregation import events
-from dpsplit.aggregation.field import PRIME, encode_elements
-from dpsplit.aggregation.masking import VerifiedRound, build_manifest, sum_masks
-from dpsplit.aggregation.round_state import check_contributors
-from dpsplit.aggregation_helper.witness import AnswerWitness
 from dpsplit.common.errors import ConflictError, InvalidInputError, PermissionDeniedError, UnavailableError
 from dpsplit.common.events import Ready
+from dpsplit.privacy.aggregation import events
+from dpsplit.privacy.aggregation.field import PRIME, encode_elements
+from dpsplit.privacy.aggregation.masking import VerifiedRound, build_manifest, sum_masks
+from dpsplit.privacy.aggregation.round_state import check_contributors
 from dpsplit.protocol import round_messages
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Identity
 from dpsplit.protocol.messages import MAX_ROUND_INCREMENT, Empty
 from dpsplit.protocol.round_messages import MAX_ROUND_DEVICE_COUNT, HeaderList, HelperState, UploadHeader
 from dpsplit.protocol.signatures import Signed
+from dpsplit.rounds.aggregation_helper.witness import AnswerWitness
 from dpsplit.store.blobs import get_blob, put_blob
 from dpsplit.store.client import StoreClient
 from dpsplit.store.interface import Store, Transaction

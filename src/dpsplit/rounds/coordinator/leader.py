@@ -12,10 +12,6 @@ from typing import Any
 from msgspec.structs import replace
 
 from dpsplit.accountant.records import sample_training_budgets
-from dpsplit.aggregation import events, round_state
-from dpsplit.aggregation.field import decode_elements
-from dpsplit.aggregation.masking import VerifiedRound, build_manifest, build_mechanism, unmask_sum
-from dpsplit.aggregation.round_state import FixedSum
 from dpsplit.common.errors import (
     ConflictError,
     DpsplitError,
@@ -25,25 +21,11 @@ from dpsplit.common.errors import (
     UnavailableError,
 )
 from dpsplit.common.tasks import run_concurrently
-from dpsplit.coordinator.absences import update_absences
-from dpsplit.coordinator.collector import Collector
-from dpsplit.coordinator.districts import Districts, OpenRound
-from dpsplit.coordinator.model_builder import ModelBuilder
-from dpsplit.coordinator.model_cache import ModelCache
-from dpsplit.coordinator.planning import (
-    MIN_UPDATE_COST,
-    compute_closing_time,
-    compute_max_helper_outage,
-    compute_poll_interval,
-    count_candidates,
-    plan_round,
-)
-from dpsplit.coordinator.registry import Candidate, Registry
-from dpsplit.coordinator.replacement_log import ReplacementLog
-from dpsplit.coordinator.round_backoff import RoundBackoff
-from dpsplit.coordinator.round_log import RoundLog, StoredRound, build_transition
-from dpsplit.coordinator.store_space import StoreSpace
 from dpsplit.detector.model import Model
+from dpsplit.privacy.aggregation import events, round_state
+from dpsplit.privacy.aggregation.field import decode_elements
+from dpsplit.privacy.aggregation.masking import VerifiedRound, build_manifest, build_mechanism, unmask_sum
+from dpsplit.privacy.aggregation.round_state import FixedSum
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
@@ -56,6 +38,24 @@ from dpsplit.protocol.round_messages import (
     RoundOutcome,
 )
 from dpsplit.protocol.signatures import Signed, Signer, verify_statement
+from dpsplit.rounds.coordinator.absences import update_absences
+from dpsplit.rounds.coordinator.collector import Collector
+from dpsplit.rounds.coordinator.districts import Districts, OpenRound
+from dpsplit.rounds.coordinator.model_builder import ModelBuilder
+from dpsplit.rounds.coordinator.model_cache import ModelCache
+from dpsplit.rounds.coordinator.planning import (
+    MIN_UPDATE_COST,
+    compute_closing_time,
+    compute_max_helper_outage,
+    compute_poll_interval,
+    count_candidates,
+    plan_round,
+)
+from dpsplit.rounds.coordinator.registry import Candidate, Registry
+from dpsplit.rounds.coordinator.replacement_log import ReplacementLog
+from dpsplit.rounds.coordinator.round_backoff import RoundBackoff
+from dpsplit.rounds.coordinator.round_log import RoundLog, StoredRound, build_transition
+from dpsplit.rounds.coordinator.store_space import StoreSpace
 from dpsplit.store.interface import Store
 from dpsplit.store.records import read_restore_marker
 from dpsplit.transport.runtime import Runtime

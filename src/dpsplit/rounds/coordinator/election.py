@@ -5,8 +5,8 @@ import contextlib
 import time
 
 from dpsplit.common.errors import FencedError, UnavailableError
-from dpsplit.coordinator.reachability import Reachability
 from dpsplit.protocol.codec import encode_message
+from dpsplit.rounds.coordinator.reachability import Reachability
 from dpsplit.store.interface import ABSENT_REVISION, Store, Transaction
 from dpsplit.store.records import read_record
 

@@ -8,13 +8,10 @@ import math
 import time
 from dataclasses import dataclass, field
 
-from dpsplit.aggregation.masking import VerifiedRound
-from dpsplit.clients.edge_list import merge_edges
 from dpsplit.common.errors import DpsplitError
 from dpsplit.common.tasks import wait_with_timeout
 from dpsplit.configuration.endpoints import Endpoint
-from dpsplit.coordinator.planning import compute_poll_interval
-from dpsplit.coordinator.upload_table import UploadTable
+from dpsplit.privacy.aggregation.masking import VerifiedRound
 from dpsplit.protocol.edge_messages import LIST_EDGES, EdgeListing
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
@@ -25,6 +22,9 @@ from dpsplit.protocol.round_messages import (
     RoundAnnouncement,
     SyncEdgeRequest,
 )
+from dpsplit.rounds.coordinator.planning import compute_poll_interval
+from dpsplit.rounds.coordinator.upload_table import UploadTable
+from dpsplit.transport.edge_list import merge_edges
 from dpsplit.transport.rpc_client import ReplicaClient
 from dpsplit.transport.runtime import Runtime
 

@@ -10,8 +10,6 @@ from numpy.typing import NDArray
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.configuration.deployment import Configuration
-from dpsplit.coordinator.optimizer import compute_rate, propose_step
-from dpsplit.coordinator.validation import PublicData, choose_step_fraction
 from dpsplit.datasets.dataset import load_dataset
 from dpsplit.detector.frames import INPUT_SHAPE
 from dpsplit.detector.gradients import GradientFunction
@@ -19,6 +17,8 @@ from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import Model, parse_model
 from dpsplit.detector.network import Network
 from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS, UpdateMechanism
+from dpsplit.rounds.coordinator.optimizer import compute_rate, propose_step
+from dpsplit.rounds.coordinator.validation import PublicData, choose_step_fraction
 
 VALIDATION_CLIP_COUNT = 8
 ANCHOR_CLIP_COUNT, ANCHOR_CLIPS_PER_ROUND = 32, 4

@@ -4,8 +4,8 @@ import asyncio
 from collections.abc import Callable
 
 from dpsplit.common.errors import InvalidInputError, UnavailableError
-from dpsplit.coordinator.registry import Registry
 from dpsplit.detector.model import Model
+from dpsplit.rounds.coordinator.registry import Registry
 
 _MAX_ENTRY_COUNT = 3
 

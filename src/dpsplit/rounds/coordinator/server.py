@@ -9,19 +9,10 @@ import secrets
 import prometheus_client
 
 from dpsplit.accountant.records import MODEL_ACTION_PREFIX
-from dpsplit.aggregation import events
 from dpsplit.common.errors import ConflictError, DpsplitError, FencedError, NotFoundError, UnavailableError
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently
-from dpsplit.coordinator.election import Election
-from dpsplit.coordinator.leader import OPERATOR_ABORT_PREFIX, Leader
-from dpsplit.coordinator.model_builder import ModelBuilder
-from dpsplit.coordinator.model_cache import ModelCache
-from dpsplit.coordinator.reachability import Reachability
-from dpsplit.coordinator.registry import Candidate, Registry
-from dpsplit.coordinator.round_backoff import MIN_ABORT_COUNT
-from dpsplit.coordinator.round_log import RoundLog, describe_outcome_faults
-from dpsplit.coordinator.serving import Serving
+from dpsplit.privacy.aggregation import events
 from dpsplit.protocol import round_messages
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.codec import encode_message
@@ -38,6 +29,15 @@ from dpsplit.protocol.round_messages import (
     RoundOutcome,
 )
 from dpsplit.protocol.signatures import Signed
+from dpsplit.rounds.coordinator.election import Election
+from dpsplit.rounds.coordinator.leader import OPERATOR_ABORT_PREFIX, Leader
+from dpsplit.rounds.coordinator.model_builder import ModelBuilder
+from dpsplit.rounds.coordinator.model_cache import ModelCache
+from dpsplit.rounds.coordinator.reachability import Reachability
+from dpsplit.rounds.coordinator.registry import Candidate, Registry
+from dpsplit.rounds.coordinator.round_backoff import MIN_ABORT_COUNT
+from dpsplit.rounds.coordinator.round_log import RoundLog, describe_outcome_faults
+from dpsplit.rounds.coordinator.serving import Serving
 from dpsplit.store.client import connect_store
 from dpsplit.store.interface import Store, Transaction
 from dpsplit.transport.rpc_client import generate_backoff_delays

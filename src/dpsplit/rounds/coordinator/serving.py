@@ -4,12 +4,12 @@ import asyncio
 import contextlib
 from collections.abc import Callable
 
-from dpsplit.clients.approval_policy import check_approval, is_installed_model
 from dpsplit.common.errors import ConflictError, InvalidInputError, PermissionDeniedError, UnavailableError
-from dpsplit.coordinator.registry import Candidate, Registry
 from dpsplit.detector.model import Model, load_initial_model
 from dpsplit.migrations.packaged_models import EARLIER_PACKAGED_DIGESTS
 from dpsplit.protocol.messages import ServingVersion
+from dpsplit.rounds.clients.approval_policy import check_approval, is_installed_model
+from dpsplit.rounds.coordinator.registry import Candidate, Registry
 from dpsplit.store.interface import Store
 from dpsplit.store.records import read_restore_marker
 from dpsplit.transport.runtime import Runtime

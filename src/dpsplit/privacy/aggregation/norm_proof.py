@@ -15,9 +15,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.aggregation import field
-from dpsplit.aggregation.field import ELEMENT_SIZE_BYTES, PRIME, Elements, multiply_elements, multiply_matrices
 from dpsplit.common.errors import InvalidInputError
+from dpsplit.privacy.aggregation import field
+from dpsplit.privacy.aggregation.field import ELEMENT_SIZE_BYTES, PRIME, Elements, multiply_elements, multiply_matrices
 from dpsplit.privacy.update_mechanism import MAX_NORM_BOUND_STEPS
 from dpsplit.protocol.round_messages import MAX_VALUE_COUNT, Commitment
 

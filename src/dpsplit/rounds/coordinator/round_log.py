@@ -6,12 +6,12 @@ import contextlib
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
-from dpsplit.aggregation.round_state import RoundRecord
 from dpsplit.common.errors import ConflictError, NotFoundError
-from dpsplit.coordinator.absences import Absence
+from dpsplit.privacy.aggregation.round_state import RoundRecord
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.messages import RoundParameters
 from dpsplit.protocol.round_messages import MAX_LISTED_REJECTION_COUNT, MAX_PAGE_SIZE, RoundOutcome
+from dpsplit.rounds.coordinator.absences import Absence
 from dpsplit.store.blobs import get_blob, put_blob
 from dpsplit.store.interface import ABSENT_REVISION, ROUND_KEY, Store, Transaction
 from dpsplit.store.records import build_key, delete_earlier_blobs, encode_record, read_record

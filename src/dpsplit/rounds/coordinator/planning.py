@@ -5,9 +5,9 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from dpsplit.configuration.rounds import RoundSettings
-from dpsplit.coordinator.absences import Absence
 from dpsplit.privacy.accounting import COST_PER_RHO, compute_update_cost
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
+from dpsplit.rounds.coordinator.absences import Absence
 
 MAX_NOISE_MULTIPLIER = 64.0
 MIN_UPDATE_COST = compute_update_cost(noise_multiplier=MAX_NOISE_MULTIPLIER)

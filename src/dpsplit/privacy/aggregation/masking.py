@@ -10,9 +10,9 @@ from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from numpy.typing import NDArray
 
-from dpsplit.aggregation.field import Elements, convert_to_signed, sample_elements, sum_vectors
-from dpsplit.aggregation.norm_proof import NormProof
 from dpsplit.common.errors import InvalidInputError
+from dpsplit.privacy.aggregation.field import Elements, convert_to_signed, sample_elements, sum_vectors
+from dpsplit.privacy.aggregation.norm_proof import NormProof
 from dpsplit.privacy.update_mechanism import UpdateMechanism
 from dpsplit.protocol.budget_messages import Receipt
 from dpsplit.protocol.codec import encode_message

@@ -9,20 +9,11 @@ from collections.abc import Collection
 import numpy as np
 
 from dpsplit.accountant.records import sample_training_budgets
-from dpsplit.aggregation import events
-from dpsplit.aggregation.field import PRIME, decode_elements, encode_elements
-from dpsplit.aggregation.round_state import FixedSum
 from dpsplit.common.errors import DpsplitError, UnavailableError
-from dpsplit.coordinator.districts import Districts, OpenRound
-from dpsplit.coordinator.planning import (
-    compute_grace_period,
-    compute_poll_interval,
-    count_candidates,
-    count_replacements,
-    rank_devices,
-)
-from dpsplit.coordinator.replacement_log import ReplacementLog
 from dpsplit.privacy.accounting import compute_update_cost
+from dpsplit.privacy.aggregation import events
+from dpsplit.privacy.aggregation.field import PRIME, decode_elements, encode_elements
+from dpsplit.privacy.aggregation.round_state import FixedSum
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.round_messages import (
@@ -33,6 +24,15 @@ from dpsplit.protocol.round_messages import (
     StoredUpload,
     SumUploadsRequest,
 )
+from dpsplit.rounds.coordinator.districts import Districts, OpenRound
+from dpsplit.rounds.coordinator.planning import (
+    compute_grace_period,
+    compute_poll_interval,
+    count_candidates,
+    count_replacements,
+    rank_devices,
+)
+from dpsplit.rounds.coordinator.replacement_log import ReplacementLog
 from dpsplit.store.interface import Store
 from dpsplit.transport.runtime import Runtime
 

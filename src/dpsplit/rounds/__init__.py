@@ -1,0 +1,1 @@
+"""Federated training rounds, and the registry of their model versions."""

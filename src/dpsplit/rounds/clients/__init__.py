@@ -1,0 +1,1 @@
+"""What devices, edges and commands need to fetch and verify a model version."""
