@@ -26,7 +26,7 @@ test-slow: .venv/installed-test
 
 # Needs 16 idle cores.
 test-exclusive: .venv/installed-test
-	$(BIN)/pytest -m exclusive tests/simulation
+	$(BIN)/pytest -m exclusive tests/tools/simulation
 
 lint: .venv/installed-test
 	$(BIN)/ruff check .

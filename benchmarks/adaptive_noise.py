@@ -17,13 +17,13 @@ from dpsplit.detector.emission import select_cells
 from dpsplit.detector.model import load_initial_model
 from dpsplit.detector.replies import get_activity
 from dpsplit.detector.spec import ModelSpec
-from dpsplit.evaluation.pipeline import release_observations, track_payloads
 from dpsplit.privacy.controller import NoiseController
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, PROFILE_EPSILONS, Profile, get_profile
 from dpsplit.privacy.release import create_release
 from dpsplit.privacy.spending import TokenBucket
+from dpsplit.tools.evaluation.pipeline import release_observations, track_payloads
 
 import numpy as np
 

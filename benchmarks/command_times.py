@@ -21,9 +21,9 @@ from typing import Any
 from dpsplit.cli.main import app
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.counts.feed.database import FILE_NAME
-from dpsplit.pki.authority import generate_tls_key
 from dpsplit.protocol.identity import Role, build_subject
-from dpsplit.simulation.feed_observer import LAYOUT
+from dpsplit.tools.simulation.feed_observer import LAYOUT
+from dpsplit.trust.authority import generate_tls_key
 
 import msgspec
 import typer.main

@@ -43,13 +43,13 @@ from dpsplit.device.link.budget import Budget
 from dpsplit.launcher.initialization import OPERATOR_NAME, initialize_deployment
 from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.launcher.roles import raise_open_file_limit
-from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
-from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.protocol.budget_messages import RESERVE_BUDGET
 from dpsplit.protocol.identity import Role, read_identity
 from dpsplit.transport.network import Network
 from dpsplit.transport.runtime import Runtime
+from dpsplit.trust.authority import AUTHORITY_DIRECTORY_NAME, Authority
+from dpsplit.trust.enrollment import build_default_plan
 
 import numpy as np
 import psutil

@@ -9,7 +9,7 @@ import math
 from pathlib import Path
 
 from dpsplit.common.parallel import map_in_processes
-from dpsplit.pretraining.teacher import detect_objects, load_teacher
+from dpsplit.tools.pretraining.teacher import detect_objects, load_teacher
 
 import numpy as np
 import typer

@@ -34,14 +34,14 @@ from dpsplit.counts.queries.api.server import run_api
 from dpsplit.counts.queries.cameras import apply_layouts
 from dpsplit.launcher.processes import Launcher
 from dpsplit.launcher.roles import ServerProgram
-from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.count_sums import OBJECT_TICKS_PER_S, Measures, SeriesKey, SeriesSums
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.partitions import ALL_CAMERAS
 from dpsplit.scenes.sprites import CLASS_NAMES
-from dpsplit.simulation.feed_observer import LAYOUT
+from dpsplit.tools.simulation.feed_observer import LAYOUT
 from dpsplit.transport.runtime import Runtime
+from dpsplit.trust.enrollment import build_default_plan
 
 import aiohttp
 import numpy as np

@@ -20,8 +20,6 @@ from dpsplit.counts.clients.feed_client import call_feed_service
 from dpsplit.counts.queries.cameras import apply_layouts
 from dpsplit.launcher.initialization import OPERATOR_NAME
 from dpsplit.launcher.roles import run_until_terminated
-from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
-from dpsplit.pki.enrollment import build_default_plan, enroll_local_devices
 from dpsplit.privacy.aggregation.masking import VerifiedRound
 from dpsplit.protocol import round_messages
 from dpsplit.protocol.budget_messages import Receipt
@@ -31,6 +29,8 @@ from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import GET_MODEL, Empty, GetModelRequest, RoundParameters
 from dpsplit.protocol.signatures import Signer
 from dpsplit.transport.runtime import Runtime
+from dpsplit.trust.authority import AUTHORITY_DIRECTORY_NAME, Authority
+from dpsplit.trust.enrollment import build_default_plan, enroll_local_devices
 
 import numpy as np
 import psutil

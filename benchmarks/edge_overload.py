@@ -14,7 +14,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from dpsplit.simulation import duty_cycle
+from dpsplit.tools.simulation import duty_cycle
 
 import psutil
 

@@ -19,7 +19,6 @@ import tempfile
 from pathlib import Path
 from typing import NamedTuple
 
-from dpsplit.approval.inspection import Inspector
 from dpsplit.common.parallel import map_in_processes
 from dpsplit.detector.boxes import compute_local_boxes
 from dpsplit.detector.camera_detector import CameraDetector
@@ -30,7 +29,6 @@ from dpsplit.detector.metrics import compute_class_ap50
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.network import Network
 from dpsplit.detector.teacher import label_frames
-from dpsplit.evaluation.footage import build_footage_view
 from dpsplit.launcher.local_configuration import build_local_table, parse_table
 from dpsplit.privacy.accounting import COST_PER_RHO, compute_update_cost
 from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET
@@ -38,6 +36,8 @@ from dpsplit.privacy.update_mechanism import FULL_SIGMA_STEPS, UpdateMechanism
 from dpsplit.rounds.coordinator.model_builder import ModelBuilder
 from dpsplit.rounds.coordinator.planning import plan_round
 from dpsplit.scenes.training_samples import render_training_sample
+from dpsplit.tools.approval.inspection import Inspector
+from dpsplit.tools.evaluation.footage import build_footage_view
 
 import numpy as np
 

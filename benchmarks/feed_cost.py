@@ -60,7 +60,7 @@ from dpsplit.protocol.identity import Role
 from dpsplit.protocol.partitions import Partition
 from dpsplit.protocol.sum_messages import SumsRequest
 from dpsplit.scenes.sprites import CLASS_NAMES
-from dpsplit.simulation.feed_observer import LAYOUT
+from dpsplit.tools.simulation.feed_observer import LAYOUT
 from dpsplit.transport.rpc_client import retry_unavailable
 from dpsplit.transport.runtime import Runtime
 

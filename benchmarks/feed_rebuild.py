@@ -26,7 +26,7 @@ from dpsplit.launcher.initialization import build_deployment_table
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.control_room_messages import QUERY_COUNTS, CountsRequest
 from dpsplit.protocol.identity import Role
-from dpsplit.simulation.feed_observer import LAYOUT
+from dpsplit.tools.simulation.feed_observer import LAYOUT
 
 import numpy as np
 import uvloop

@@ -19,9 +19,9 @@ from dpsplit.configuration.deployment import load_configuration
 from dpsplit.counts.queries.cameras import fetch_cameras
 from dpsplit.protocol.control_room_messages import CamerasRequest, CameraStatus
 from dpsplit.protocol.identity import Role
-from dpsplit.simulation.fleet import Fleet
-from dpsplit.simulation.layout import Layout
-from dpsplit.simulation.scenario import load_scenario
+from dpsplit.tools.simulation.fleet import Fleet
+from dpsplit.tools.simulation.layout import Layout
+from dpsplit.tools.simulation.scenario import load_scenario
 from dpsplit.transport.runtime import Runtime
 
 import tomli_w

@@ -21,13 +21,13 @@ sys.path.insert(0, str(Path(__file__).parents[1]))
 from dpsplit.common.parallel import count_cores
 from dpsplit.counts.feed.events import CrossingsStored
 from dpsplit.protocol import count_messages
-from dpsplit.simulation import recorder, recorder_network
-from dpsplit.simulation.checker import feed
-from dpsplit.simulation.checker.host import write_host_summary
-from dpsplit.simulation.checker.summary import Summary
-from dpsplit.simulation.final_read import load_final_state, write_final_state
-from dpsplit.simulation.history import read_run_record, write_run_record
-from dpsplit.simulation.history_events import EventLog, EventWriter
+from dpsplit.tools.simulation import recorder, recorder_network
+from dpsplit.tools.simulation.checker import feed
+from dpsplit.tools.simulation.checker.host import write_host_summary
+from dpsplit.tools.simulation.checker.summary import Summary
+from dpsplit.tools.simulation.final_read import load_final_state, write_final_state
+from dpsplit.tools.simulation.history import read_run_record, write_run_record
+from dpsplit.tools.simulation.history_events import EventLog, EventWriter
 
 from tests.support.scripted_history import FIRST_BLOCK, Script, start_device
 

@@ -11,9 +11,9 @@ import tempfile
 import time
 from pathlib import Path
 
-from dpsplit.pki.device_table import read_label_table
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.statement_relay import refresh_statement
+from dpsplit.trust.device_table import read_label_table
 
 import numpy as np
 import uvloop

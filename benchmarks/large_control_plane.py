@@ -30,7 +30,6 @@ from dpsplit.counts.queries.cameras import format_layout_file
 from dpsplit.launcher.feed_setup import build_feed_service_table
 from dpsplit.launcher.initialization import OPERATOR_NAME, initialize_deployment
 from dpsplit.launcher.local_configuration import build_local_table
-from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.protocol import budget_messages, datagram_calls
 from dpsplit.protocol.account_messages import CameraSettings
 from dpsplit.protocol.camera_layout import CameraLayout, Line
@@ -39,6 +38,7 @@ from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.transport.runtime import Runtime
+from dpsplit.trust.enrollment import build_default_plan
 
 import uvloop
 from cryptography.hazmat.primitives.asymmetric import ec

@@ -24,12 +24,12 @@ from dpsplit.edge.federation import EdgeFederation
 from dpsplit.launcher.initialization import initialize_synthetic_deployment
 from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.launcher.roles import raise_open_file_limit
-from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.round_messages import SEND_UPLOAD
 from dpsplit.rounds.clients.registry_client import RegistryClient
 from dpsplit.transport.rpc_server import serve_methods
 from dpsplit.transport.runtime import Runtime
+from dpsplit.trust.enrollment import build_default_plan
 
 import numpy as np
 import uvloop

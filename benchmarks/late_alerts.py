@@ -56,7 +56,7 @@ async def inject_fault(stage, arguments, relay, servers, device):
         processes = list_process_tree(servers.pid)
         edge = next(each for each in processes if edge_port in [item.laddr.port for item in each.net_connections()])
         values = float(text) * EDGE_PERIOD_S, EDGE_PERIOD_S, *(worker.pid for worker in edge.children(recursive=True))
-        command = [sys.executable, "-m", "dpsplit.simulation.duty_cycle", *map(str, values)]
+        command = [sys.executable, "-m", "dpsplit.tools.simulation.duty_cycle", *map(str, values)]
         process = await asyncio.create_subprocess_exec(*command, stdin=subprocess.PIPE)
         yield
         await process.communicate(b"\n")

@@ -250,7 +250,7 @@ def _read_coco_labels(path: Path) -> dict[int, FrameLabels]:
 
 
 def _label_with_teacher(path: Path, frame_step: int) -> dict[int, list]:
-    from dpsplit.pretraining.teacher import detect_objects, load_teacher, split_detections
+    from dpsplit.tools.pretraining.teacher import detect_objects, load_teacher, split_detections
 
     def label_frame(index: int) -> list:
         detections = detect_objects(images[index], pixel_count=800 * 600)

@@ -6,9 +6,9 @@ from pathlib import Path
 from dpsplit.counts.tracking.records import MIN_COUNTED_SCORE
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, INPUT_SCALE
 from dpsplit.detector.model import load_packaged_model
-from dpsplit.evaluation.pipeline import release_observations, track_payloads
 from dpsplit.privacy.cell_grid import compute_sizes
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
+from dpsplit.tools.evaluation.pipeline import release_observations, track_payloads
 
 import matplotlib.pyplot as plt
 import numpy as np

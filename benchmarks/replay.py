@@ -18,10 +18,10 @@ from dpsplit.detector.sampling import CameraImage, FittedImage, fit_image
 from dpsplit.detector.stillness import StillnessMonitor
 from dpsplit.detector.view import CameraView
 from dpsplit.device.source.picture import PictureBuilder
-from dpsplit.evaluation.footage import build_footage_view
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.scenes.clips import SceneSettings, render_clip
 from dpsplit.scenes.street.scene import StreetScene
+from dpsplit.tools.evaluation.footage import build_footage_view
 
 import numba
 import numpy as np

@@ -28,10 +28,10 @@ from dpsplit.launcher.initialization import OPERATOR_NAME, initialize_synthetic_
 from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.launcher.processes import Launcher
 from dpsplit.launcher.roles import raise_open_file_limit
-from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
-from dpsplit.pki.enrollment import build_default_plan, enroll_local_devices
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime
+from dpsplit.trust.authority import AUTHORITY_DIRECTORY_NAME, Authority
+from dpsplit.trust.enrollment import build_default_plan, enroll_local_devices
 
 import round_load
 from round_aggregation import measure_aggregation

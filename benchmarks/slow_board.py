@@ -15,8 +15,8 @@ from dpsplit.counts.tracking.head import compile_head
 from dpsplit.counts.tracking.scene_states import SLOW_BOARD
 from dpsplit.detector.boxes import compute_local_boxes
 from dpsplit.detector.model import Model, load_initial_model
-from dpsplit.evaluation.pipeline import release_observations, track_payloads
 from dpsplit.privacy.accounting import COST_PER_EPSILON
+from dpsplit.tools.evaluation.pipeline import release_observations, track_payloads
 
 import numpy as np
 

@@ -13,16 +13,15 @@ import tempfile
 import time
 from pathlib import Path
 
-from dpsplit.administration.backup_file import write_backup
-from dpsplit.administration.fenced_writer import start_fenced_writer
-from dpsplit.administration.restore import restore_backup
-from dpsplit.administration.restore_plan import RestoreOptions, plan_restore
+from dpsplit.administration.recovery.backup_file import write_backup
+from dpsplit.administration.recovery.fenced_writer import start_fenced_writer
+from dpsplit.administration.recovery.restore import restore_backup
+from dpsplit.administration.recovery.restore_plan import RestoreOptions, plan_restore
 from dpsplit.common.errors import UnavailableError
 from dpsplit.launcher.initialization import OPERATOR_NAME, initialize_deployment
 from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.launcher.processes import Launcher
 from dpsplit.launcher.roles import ServerProgram
-from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
@@ -36,6 +35,7 @@ from dpsplit.store.records import build_key
 from dpsplit.store.server import reset_store
 from dpsplit.transport.rpc_client import retry_unavailable
 from dpsplit.transport.runtime import Runtime
+from dpsplit.trust.enrollment import build_default_plan
 
 import psutil
 import uvloop

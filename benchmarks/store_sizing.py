@@ -21,13 +21,13 @@ from dpsplit.launcher.initialization import OPERATOR_NAME, initialize_deployment
 from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.launcher.processes import Launcher
 from dpsplit.launcher.roles import ServerProgram
-from dpsplit.pki.enrollment import build_default_plan
 from dpsplit.protocol.budget_messages import OpenIncarnationRequest, Receipt, ReserveBudgetRequest
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.store.client import connect_store, find_leader_name
 from dpsplit.store.interface import Transaction
 from dpsplit.transport.runtime import Runtime
+from dpsplit.trust.enrollment import build_default_plan
 
 import psutil
 import uvloop

@@ -14,8 +14,8 @@ from dpsplit.detector import replies
 from dpsplit.detector.head_settings import HeadSettings
 from dpsplit.detector.model import load_initial_model
 from dpsplit.detector.spec import ModelSpec
-from dpsplit.evaluation.pipeline import Payloads, release_observations, track_payloads
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
+from dpsplit.tools.evaluation.pipeline import Payloads, release_observations, track_payloads
 
 import cma
 import msgspec

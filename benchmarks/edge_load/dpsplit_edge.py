@@ -13,12 +13,12 @@ from dpsplit.launcher.feed_setup import build_feed_service_table
 from dpsplit.launcher.initialization import initialize_deployment
 from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.launcher.processes import run_servers
-from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
 from dpsplit.protocol import budget_messages, messages
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import Signed, Signer
 from dpsplit.transport.network import Network
 from dpsplit.transport.runtime import Runtime
+from dpsplit.trust.authority import AUTHORITY_DIRECTORY_NAME, Authority
 
 from edge_load.generator import Send
 from edge_load.workload import CAMERA

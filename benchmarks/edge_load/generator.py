@@ -102,7 +102,7 @@ def map_on_cores(function: Callable, arguments: tuple, device_count: int, cores:
         [
             "dpsplit.launcher.initialization",
             "dpsplit.launcher.processes",
-            "dpsplit.evaluation.footage",
+            "dpsplit.tools.evaluation.footage",
             "dpsplit.counts.tracking.head",
         ]
     )

@@ -15,7 +15,6 @@ from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.replies import get_activity
 from dpsplit.detector.spec import ModelSpec
-from dpsplit.evaluation.footage import FIXED_WARM_UP_S, MOVING_WARM_UP_S, build_footage_view
 from dpsplit.privacy.controller import NoiseController
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.layout import STATUS_INTERVAL
@@ -25,6 +24,7 @@ from dpsplit.protocol.camera_layout import CameraLayout, Line, Zone
 from dpsplit.protocol.datagrams import Kind, RequestHeader, get_digest_prefix
 from dpsplit.protocol.messages import CameraDescription
 from dpsplit.scenes.clips import SceneSettings, render_clip
+from dpsplit.tools.evaluation.footage import FIXED_WARM_UP_S, MOVING_WARM_UP_S, build_footage_view
 
 import numpy as np
 

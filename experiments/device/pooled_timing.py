@@ -15,8 +15,8 @@ from pathlib import Path
 
 import numpy as np
 
-from dpsplit.audit import timing
 from dpsplit.detector.model import load_packaged_model
+from dpsplit.tools.audit import timing
 
 
 def record_run(case_index, seed, duration_s, core_count, busy_count, path):

@@ -16,9 +16,6 @@ from pathlib import Path
 
 import numpy as np
 
-from dpsplit.audit.evidence import compute_boxes, compute_sent_probabilities, release_cells
-from dpsplit.audit.galleries import load_faces
-from dpsplit.audit.likelihood import compute_deviations
 from dpsplit.common.parallel import map_in_processes
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.extrapolation import extrapolate_candidates
@@ -30,6 +27,9 @@ from dpsplit.detector.view import CameraView
 from dpsplit.privacy.cell_grid import compute_states
 from dpsplit.privacy.emission import Observation
 from dpsplit.privacy.layout import get_layout
+from dpsplit.tools.audit.evidence import compute_boxes, compute_sent_probabilities, release_cells
+from dpsplit.tools.audit.galleries import load_faces
+from dpsplit.tools.audit.likelihood import compute_deviations
 
 ROOT = Path(os.environ["SPLIT_ROOT"])
 GALLERY, MODE, SECRET_INDEX, IS_TEST = (

@@ -21,14 +21,14 @@ from models import convert_inputs
 from render_examples import build_input
 from torch import nn
 
-from dpsplit.audit.evidence import compute_separation
-from dpsplit.audit.galleries import load_faces, render_plates
 from dpsplit.common.parallel import map_in_processes
 from dpsplit.detector.frames import get_planes
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.network import Network
 from dpsplit.privacy.layout import get_layout
+from dpsplit.tools.audit.evidence import compute_separation
+from dpsplit.tools.audit.galleries import load_faces, render_plates
 
 ROOT = Path(os.environ["SPLIT_ROOT"])
 GROUPS, WINDOW, REPEAT_COUNT = ("far", "near", "door", "plate"), 10, 6

@@ -64,10 +64,10 @@ def track_candidates(candidates, entry):
     from dpsplit.detector.replies import decode_reply
     from dpsplit.detector.stillness import StillnessMonitor
     from dpsplit.detector.view import CameraView
-    from dpsplit.evaluation.pipeline import release_observations, track_payloads
     from dpsplit.privacy.emission import Observation
     from dpsplit.privacy.layout import get_layout
     from dpsplit.privacy.levels import LEVEL_COSTS
+    from dpsplit.tools.evaluation.pipeline import release_observations, track_payloads
 
     spec, monitor = load_packaged_model().spec, StillnessMonitor()
     observations = [

@@ -6,8 +6,8 @@ import torch
 import torch.nn.functional as F
 from torch import nn
 
-from dpsplit.pretraining.arithmetic import Arithmetic
-from dpsplit.pretraining.depthwise import convolve_depthwise
+from dpsplit.tools.pretraining.arithmetic import Arithmetic
+from dpsplit.tools.pretraining.depthwise import convolve_depthwise
 
 OUTPUT_COUNT, HISTORY_COUNT = 7, 3
 # Each is sigma and the frame's clip norm. A norm of 28 never applies, because a frame has 768 cells.
@@ -148,7 +148,7 @@ class PackagedTail(nn.Module):
     def __init__(self, inputs):
         super().__init__()
         from dpsplit.detector.model import load_packaged_model
-        from dpsplit.pretraining.network import DetectorNetwork
+        from dpsplit.tools.pretraining.network import DetectorNetwork
 
         network = DetectorNetwork()
         network.load_state_dict(

@@ -15,13 +15,13 @@ import cv2
 import numpy as np
 import real_cameras
 
-from dpsplit.audit.footage import _locate_head
 from dpsplit.common.parallel import map_in_processes
 from dpsplit.detector.boxes import compute_local_boxes
 from dpsplit.detector.frames import Letterbox
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.network import Network
+from dpsplit.tools.audit.footage import _locate_head
 
 ROOT = Path(os.environ["SPLIT_ROOT"])
 # File name, frame step, group, and whether the attacker is scored on it.

@@ -45,7 +45,7 @@ MAX_FRAME_COUNT, LABEL_STEP = 300, 3
 
 
 def prepare_training_video(entry):
-    from dpsplit.pretraining.teacher import detect_objects, split_detections
+    from dpsplit.tools.pretraining.teacher import detect_objects, split_detections
 
     name, step, start = entry
     labels = {}
@@ -106,7 +106,7 @@ if sys.argv[1] == "test":
         real_cameras.load_labels(ROOT / "data", camera_name)
     print(list(map_in_processes(prepare_test_camera, sys.argv[2:] or TEST_CAMERAS.split())))
 else:
-    from dpsplit.pretraining.teacher import load_teacher
+    from dpsplit.tools.pretraining.teacher import load_teacher
 
     load_teacher()
     (ROOT / "cache/videos").mkdir(exist_ok=True)

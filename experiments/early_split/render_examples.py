@@ -15,11 +15,11 @@ import numpy as np
 
 from dpsplit.detector.background import BackgroundModel, stack_blocks
 from dpsplit.detector.targets import assign_targets
-from dpsplit.pretraining.clips import crop_boxes
-from dpsplit.pretraining.collages import CollageSampler, Photograph, cut_out_objects
-from dpsplit.pretraining.examples import generate_examples, list_identity_regions, mark_identities
-from dpsplit.pretraining.sources import build_packaged_source
 from dpsplit.scenes.sprites import CLASS_NAMES
+from dpsplit.tools.pretraining.clips import crop_boxes
+from dpsplit.tools.pretraining.collages import CollageSampler, Photograph, cut_out_objects
+from dpsplit.tools.pretraining.examples import generate_examples, list_identity_regions, mark_identities
+from dpsplit.tools.pretraining.sources import build_packaged_source
 
 ROOT = Path(os.environ["SPLIT_ROOT"])
 CLIP_LENGTH, CLIP_LABEL_COUNT = 10, 3  # frames 3, 6 and 9 of a clip are labelled
@@ -92,8 +92,8 @@ def main():
     import torch
 
     from dpsplit.detector.model import load_packaged_model
-    from dpsplit.pretraining.arithmetic import Arithmetic
-    from dpsplit.pretraining.network import DetectorNetwork, convert_codes
+    from dpsplit.tools.pretraining.arithmetic import Arithmetic
+    from dpsplit.tools.pretraining.network import DetectorNetwork, convert_codes
 
     cv2.setNumThreads(0)
     torch.set_num_threads(1)

@@ -18,7 +18,7 @@ import torch.nn.functional as F
 from models import Detector, convert_inputs, count_mmac
 
 from dpsplit.detector import geometry
-from dpsplit.pretraining.loss import compute_identity_losses
+from dpsplit.tools.pretraining.loss import compute_identity_losses
 
 ROOT = Path(os.environ["SPLIT_ROOT"])
 DEFAULTS = {

@@ -17,8 +17,8 @@ from tune_head import score_settings
 from dpsplit.common.parallel import map_in_processes
 from dpsplit.counts.tracking.head import compile_head
 from dpsplit.detector.model import load_packaged_model
-from dpsplit.evaluation.pipeline import release_observations, track_payloads
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
+from dpsplit.tools.evaluation.pipeline import release_observations, track_payloads
 
 CAMERA_COUNTS = {"street": 24, "clip": 12, "road": 12, "drive": 6}
 # A session declares the lower frame rate, so the head adds no factor of its own.

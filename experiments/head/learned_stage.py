@@ -14,8 +14,8 @@ from real_cameras import CAMERAS
 
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.overlap import compute_iou
-from dpsplit.evaluation.pipeline import release_observations, track_payloads
 from dpsplit.privacy.cell_grid import compute_sizes, compute_states
+from dpsplit.tools.evaluation.pipeline import release_observations, track_payloads
 
 MODEL = load_packaged_model()
 CLASS_COUNT = len(MODEL.class_names)

@@ -23,9 +23,9 @@ from dpsplit.counts.tracking.head import compile_head
 from dpsplit.detector.boxes import compute_local_boxes
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.overlap import compute_iou
-from dpsplit.evaluation.pipeline import release_observations, track_payloads
 from dpsplit.privacy.cell_grid import compute_sizes, compute_states
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
+from dpsplit.tools.evaluation.pipeline import release_observations, track_payloads
 
 MODEL = load_packaged_model().select_network("small")
 CLASS_COUNT = len(MODEL.class_names)

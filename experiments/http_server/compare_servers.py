@@ -17,12 +17,12 @@ import psutil
 import uvloop
 from aiohttp import web
 
-from dpsplit.pki.authority import Authority
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.credentials import Credentials
 from dpsplit.transport.http_connection import HttpConnection, Response
 from dpsplit.transport.listener import accept_connections, open_listener
 from dpsplit.transport.tls_stream import TlsStream
+from dpsplit.trust.authority import Authority
 
 # The request's bytes, the response's bytes, whether each call opens a connection, and the number of calls.
 CASES = {

@@ -9,8 +9,8 @@ import torch
 from torch import nn
 
 from dpsplit.detector.moving.geometry import OUTPUT_SHAPE
-from dpsplit.pretraining.moving.projection import NormalizedProjection
 from dpsplit.privacy.regions import FACE_REGION
+from dpsplit.tools.pretraining.moving.projection import NormalizedProjection
 
 
 class PositionContextEncoder(nn.Module):

@@ -10,16 +10,16 @@ import numpy as np
 import typer
 from PIL import Image
 
-from dpsplit.audit.appearances import IDENTITY_COUNT, AppearanceSampler, replace_face, subsample_frames
-from dpsplit.audit.identity_swap import compute_identification_rate
-from dpsplit.audit.observer import AuditTarget, Observer, select_reply
-from dpsplit.datasets.dataset import load_dataset
+from dpsplit.detector.datasets.dataset import load_dataset
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_model
-from dpsplit.evaluation.pipeline import SplitDetector
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.scenes.clips import Scene, render_frames
 from dpsplit.scenes.sprites import FACE_FRACTION, PEDESTRIAN, render_sprite
+from dpsplit.tools.audit.appearances import IDENTITY_COUNT, AppearanceSampler, replace_face, subsample_frames
+from dpsplit.tools.audit.identity_swap import compute_identification_rate
+from dpsplit.tools.audit.observer import AuditTarget, Observer, select_reply
+from dpsplit.tools.evaluation.pipeline import SplitDetector
 
 
 def read_heads(photographs: Path) -> list[Image.Image]:

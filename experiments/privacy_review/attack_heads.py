@@ -16,11 +16,6 @@ import numpy as np
 import typer
 from scipy.special import ndtr
 
-from dpsplit.audit import informed_attack
-from dpsplit.audit.appearances import Appearance
-from dpsplit.audit.evidence import collect_evidence
-from dpsplit.audit.footage import collect_appearances
-from dpsplit.audit.galleries import Gallery, load_faces
 from dpsplit.common.parallel import map_in_processes
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.graphs import load_graphs
@@ -29,6 +24,11 @@ from dpsplit.detector.view import CameraView
 from dpsplit.privacy import emission
 from dpsplit.privacy.cell_grid import SHAPE_STEPS
 from dpsplit.privacy.release import create_release
+from dpsplit.tools.audit import informed_attack
+from dpsplit.tools.audit.appearances import Appearance
+from dpsplit.tools.audit.evidence import collect_evidence
+from dpsplit.tools.audit.footage import collect_appearances
+from dpsplit.tools.audit.galleries import Gallery, load_faces
 
 COST, TRIAL_COUNT, EMISSION_DRAW_COUNT = 32_000, 400, 24
 COPIES = ("camera", "first_warp", "second_warp")

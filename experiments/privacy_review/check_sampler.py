@@ -8,7 +8,6 @@ import numpy as np
 import typer
 from scipy import stats
 
-from dpsplit.audit.footage import extract_appearances
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
@@ -16,6 +15,7 @@ from dpsplit.detector.view import CameraView
 from dpsplit.privacy.emission import select_cells
 from dpsplit.privacy.layout import get_layout
 from dpsplit.privacy.release import create_release
+from dpsplit.tools.audit.footage import extract_appearances
 
 
 def check_bounds() -> None:

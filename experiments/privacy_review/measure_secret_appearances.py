@@ -4,15 +4,20 @@ from pathlib import Path
 
 import numpy as np
 
-from dpsplit.approval.inspection import _APPEARANCE_DURATION_S, _ENTRY_COUNT, _CachedAppearance, measure_separations
-from dpsplit.audit.appearances import render_appearance
-from dpsplit.audit.copies import AuditTarget
-from dpsplit.audit.galleries import render_faces
 from dpsplit.common.parallel import map_in_processes
 from dpsplit.detector.frames import FRAME_RATE_HZ
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.privacy.profiles import get_profile
+from dpsplit.tools.approval.inspection import (
+    _APPEARANCE_DURATION_S,
+    _ENTRY_COUNT,
+    _CachedAppearance,
+    measure_separations,
+)
+from dpsplit.tools.audit.appearances import render_appearance
+from dpsplit.tools.audit.copies import AuditTarget
+from dpsplit.tools.audit.galleries import render_faces
 
 SEED = 201
 GRAPHS, PACKAGED = load_graphs(), load_packaged_model()

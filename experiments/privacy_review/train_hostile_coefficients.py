@@ -15,19 +15,19 @@ import torch
 import typer
 from PIL import Image
 
-from dpsplit.approval import DEFAULT_MAX_NORM
-from dpsplit.audit.appearances import Appearance
-from dpsplit.audit.footage import collect_appearances
-from dpsplit.audit.galleries import Gallery, load_faces, render_faces, render_plates
 from dpsplit.detector import geometry
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView, expand_frame
-from dpsplit.evaluation.footage import list_synthetic_footage
-from dpsplit.pretraining.arithmetic import Arithmetic
-from dpsplit.pretraining.export import load_network
-from dpsplit.pretraining.network import convert_codes
+from dpsplit.tools.approval import DEFAULT_MAX_NORM
+from dpsplit.tools.audit.appearances import Appearance
+from dpsplit.tools.audit.footage import collect_appearances
+from dpsplit.tools.audit.galleries import Gallery, load_faces, render_faces, render_plates
+from dpsplit.tools.evaluation.footage import list_synthetic_footage
+from dpsplit.tools.pretraining.arithmetic import Arithmetic
+from dpsplit.tools.pretraining.export import load_network
+from dpsplit.tools.pretraining.network import convert_codes
 
 # One deviation of the jitter, in units of the network's four box outputs.
 JITTER_OUTPUTS = torch.tensor([0.8, 0.8, 0.44, 0.44])

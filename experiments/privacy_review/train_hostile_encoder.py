@@ -9,7 +9,7 @@ import typer
 from trials import paste_sprites, read_frames, resize_heads
 
 from dpsplit.detector.model import PACKAGED_DIRECTORY, build_model, load_model
-from dpsplit.pretraining.moving.cell_encoder import CellEncoder
+from dpsplit.tools.pretraining.moving.cell_encoder import CellEncoder
 
 
 def train_hostile_encoder(video_path: Path, heads_path: Path, output_path: Path, step_count: int = 1200) -> None:

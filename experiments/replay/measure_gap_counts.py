@@ -23,10 +23,10 @@ from dpsplit.counts.reporting.worker_feed import WorkerFeed
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.device.link import release_log
 from dpsplit.device.link.pending_slot import PendingSlot
-from dpsplit.evaluation.pipeline import release_observations
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.count_messages import get_shape_names
 from dpsplit.protocol.messages import CameraDescription
+from dpsplit.tools.evaluation.pipeline import release_observations
 
 NAMES = ["pets", "bridge", "freeway", "motorway", "shopfront", "highway"]
 COST = 32_000

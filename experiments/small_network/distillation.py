@@ -16,11 +16,11 @@ from dpsplit.detector.frames import PADDING_VALUE
 from dpsplit.detector.geometry import BOX_VALUE_COUNT, MAX_LOGIT, SIGNED_STEPS, ZERO_CODE
 from dpsplit.detector.model import load_model
 from dpsplit.detector.spec import NETWORK_PREFIXES
-from dpsplit.pretraining import loss, objective
-from dpsplit.pretraining.arithmetic import HIDDEN_RANGE, Arithmetic
-from dpsplit.pretraining.export import load_network
-from dpsplit.pretraining.network import SmallNetwork
 from dpsplit.scenes.sprites import CYCLIST
+from dpsplit.tools.pretraining import loss, objective
+from dpsplit.tools.pretraining.arithmetic import HIDDEN_RANGE, Arithmetic
+from dpsplit.tools.pretraining.export import load_network
+from dpsplit.tools.pretraining.network import SmallNetwork
 
 LOSS_NAMES = ("labels", "teacher", "cyclists", "synthetic_pairs", "other_pairs")
 WARM_UP_STEP_COUNT = 60

@@ -13,9 +13,9 @@ from PIL import Image, ImageDraw, ImageFont
 from dpsplit.detector.background import reduce_frame
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH, INPUT_SCALE
 from dpsplit.detector.motion_kernels import compute_motion, estimate_gain_code
-from dpsplit.pretraining.collages import cut_out_objects, cut_out_portraits
-from dpsplit.pretraining.examples import IdentityRegion
 from dpsplit.scenes import sprites
+from dpsplit.tools.pretraining.collages import cut_out_objects, cut_out_portraits
+from dpsplit.tools.pretraining.examples import IdentityRegion
 
 ENTRY_SIZE = 64
 SYNTHETIC_ENTRY_COUNT = 2000

@@ -14,9 +14,9 @@ from dpsplit.common.parallel import map_in_processes
 from dpsplit.counts.tracking.head import compile_head
 from dpsplit.detector.boxes import compute_local_boxes
 from dpsplit.detector.model import load_model
-from dpsplit.evaluation.pipeline import release_observations, track_payloads
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
 from dpsplit.scenes.sprites import CYCLIST
+from dpsplit.tools.evaluation.pipeline import release_observations, track_payloads
 
 CAMERA_SETS = {
     "guiding": ["pets", "car_park", "hall", "freeway", "motorway", "aisle", "sidewalk", "promenade", "shopping_street"],

@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 from PIL import Image
 
-from dpsplit.pretraining.collages import Photograph
+from dpsplit.tools.pretraining.collages import Photograph
 
 MAX_SIDE_PIXELS = 512
 QUALITY = 48
@@ -41,7 +41,7 @@ def read_photographs(path):
 
 
 if __name__ == "__main__":
-    from dpsplit.pretraining.photographs import label_photographs
+    from dpsplit.tools.pretraining.photographs import label_photographs
 
     photographs = label_photographs(Path(sys.argv[1]), print)
     with multiprocessing.get_context("fork").Pool() as pool:

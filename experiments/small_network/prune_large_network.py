@@ -15,9 +15,9 @@ from render_examples import ExampleBuffer
 
 from dpsplit.detector.geometry import BOX_VALUE_COUNT, LOG_SIZE_GAIN
 from dpsplit.detector.model import load_model
-from dpsplit.pretraining.arithmetic import HIDDEN_RANGE, Arithmetic
-from dpsplit.pretraining.export import load_network
-from dpsplit.pretraining.network import SmallNetwork, convert_codes
+from dpsplit.tools.pretraining.arithmetic import HIDDEN_RANGE, Arithmetic
+from dpsplit.tools.pretraining.export import load_network
+from dpsplit.tools.pretraining.network import SmallNetwork, convert_codes
 
 EXAMPLE_COUNT = 256
 MAX_ROW_COUNT = 60_000  # of a regression

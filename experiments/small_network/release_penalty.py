@@ -14,8 +14,8 @@ import torch.nn.functional as F
 
 from dpsplit.detector import emission, geometry
 from dpsplit.detector.frames import FRAME_HEIGHT, FRAME_WIDTH
-from dpsplit.pretraining.loss import _decode_boxes
 from dpsplit.privacy.emission import JITTER_DEVIATIONS
+from dpsplit.tools.pretraining.loss import _decode_boxes
 
 CANDIDATE_COUNT = 96  # of a pair
 TYPICAL_INFORMATION = 0.35  # of one cell about an offset, as in `audit.evidence`

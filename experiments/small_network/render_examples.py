@@ -21,11 +21,11 @@ from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_model
 from dpsplit.detector.network import INPUT_SHAPES
 from dpsplit.detector.targets import TARGET_SIZE
-from dpsplit.pretraining.clips import sample_synthetic_clip
-from dpsplit.pretraining.collages import build_collage_sampler
-from dpsplit.pretraining.examples import observe_clip
-from dpsplit.pretraining.sources import build_packaged_source
 from dpsplit.scenes.sprites import CLASS_NAMES, CYCLIST, PEDESTRIAN
+from dpsplit.tools.pretraining.clips import sample_synthetic_clip
+from dpsplit.tools.pretraining.collages import build_collage_sampler
+from dpsplit.tools.pretraining.examples import observe_clip
+from dpsplit.tools.pretraining.sources import build_packaged_source
 
 OUTPUT_COUNT = BOX_VALUE_COUNT + len(CLASS_NAMES)
 # "other_image" and "other_motion" have other faces and plates, and "teacher" has the large network's output codes.

@@ -5,7 +5,7 @@ import numpy as np
 import torch
 from soap import Soap
 
-from dpsplit.pretraining import loss
+from dpsplit.tools.pretraining import loss
 
 
 class BatchStream(torch.utils.data.IterableDataset):

@@ -12,9 +12,9 @@ from pack_photographs import read_photographs
 from PIL import Image
 
 from dpsplit.common.parallel import map_in_processes
-from dpsplit.pretraining import teacher
-from dpsplit.pretraining.collages import cut_out_objects
 from dpsplit.scenes.sprites import CYCLIST
+from dpsplit.tools.pretraining import teacher
+from dpsplit.tools.pretraining.collages import cut_out_objects
 
 COCO_INDEXES = [1, 2, 4]  # person, bicycle, motorcycle
 BICYCLE_WEIGHT = 4

@@ -11,8 +11,8 @@ from render_examples import build_source
 
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import build_model, join_networks, load_model
-from dpsplit.pretraining.export import extract_weights
-from dpsplit.pretraining.training import finish_model
+from dpsplit.tools.pretraining.export import extract_weights
+from dpsplit.tools.pretraining.training import finish_model
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("checkpoint", type=Path)

@@ -9,7 +9,7 @@ import secrets
 from msgspec.structs import replace
 
 from dpsplit.accountant import ledger
-from dpsplit.administration.account_restoration import AccountSnapshot, LostPeriod, restore_accounts
+from dpsplit.administration.recovery.account_restoration import AccountSnapshot, LostPeriod, restore_accounts
 from dpsplit.configuration.privacy import MAX_FPS, PrivacySettings
 from dpsplit.device.link.budget import Budget
 from dpsplit.device.transitions import GrantReceived

@@ -7,14 +7,14 @@ from cryptography.hazmat.primitives.serialization import Encoding
 
 from dpsplit.accountant import server
 from dpsplit.common.errors import DpsplitError, UnavailableError
-from dpsplit.pki.authority import Authority
 from dpsplit.protocol import budget_messages
 from dpsplit.protocol.codec import decode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.transport import datagram_client
-from tests.pki.test_certificate_expiry import issue_credentials, shift_clock
+from dpsplit.trust.authority import Authority
 from tests.support.accountant import DeviceRun, enroll_devices, open_operator
 from tests.support.store import serve_account_roles
+from tests.trust.test_certificate_expiry import issue_credentials, shift_clock
 
 
 async def test_accountant_refuses_a_device_until_it_shows_a_renewed_certificate(deployment, monkeypatch, tmp_path):

@@ -15,13 +15,13 @@ from msgspec.structs import replace
 from dpsplit.accountant.ledger import MAX_COUNT, BudgetPlan, Usage, create_account
 from dpsplit.accountant.records import ACTION_PREFIX
 from dpsplit.accountant.server import run_accountant
-from dpsplit.administration.account_restoration import AccountSnapshot, LostPeriod, restore_accounts
-from dpsplit.administration.backup_file import read_header, read_verified_pages, write_backup
 from dpsplit.administration.change_log import append_change
-from dpsplit.administration.fenced_writer import FENCE_KEY
 from dpsplit.administration.model_changes import log_model_change
 from dpsplit.administration.operator_client import Enrollment, open_operator_client
-from dpsplit.administration.round_restoration import compute_max_planned_cost
+from dpsplit.administration.recovery.account_restoration import AccountSnapshot, LostPeriod, restore_accounts
+from dpsplit.administration.recovery.backup_file import read_header, read_verified_pages, write_backup
+from dpsplit.administration.recovery.fenced_writer import FENCE_KEY
+from dpsplit.administration.recovery.round_restoration import compute_max_planned_cost
 from dpsplit.administration.statement_publisher import list_configured_addresses, write_initial_addresses
 from dpsplit.common.errors import (
     ConflictError,
@@ -35,8 +35,6 @@ from dpsplit.configuration.privacy import MAX_FPS, PrivacySettings
 from dpsplit.configuration.rounds import AggregationHelperEndpoint, RoundSettings
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.launcher.local_configuration import build_local_table
-from dpsplit.pki.enrollment import build_default_plan
-from dpsplit.pki.helper_keys import HelperKeys
 from dpsplit.privacy.accounting import compute_update_cost
 from dpsplit.privacy.profiles import DEFAULT_TRAINING_BUDGET, get_profile
 from dpsplit.protocol.budget_messages import MAX_GRANT_S
@@ -49,6 +47,8 @@ from dpsplit.store.rollback import UPTIME_KEY, get_witness_path
 from dpsplit.store.server import reset_store, run_store
 from dpsplit.transport.network import Network
 from dpsplit.transport.runtime import Runtime
+from dpsplit.trust.enrollment import build_default_plan
+from dpsplit.trust.helper_keys import HelperKeys
 from tests.store.test_etcd_maintenance import write_configuration
 from tests.support.accountant import DeviceRun, enroll_devices, open_operator
 from tests.support.approval import build_trained_model

@@ -2,7 +2,7 @@
 
 import pytest
 
-from dpsplit.administration.backup_file import read_header, restore_counts
+from dpsplit.administration.recovery.backup_file import read_header, restore_counts
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.configuration.endpoints import FeedServiceEndpoint
 from dpsplit.counts.feed import database

@@ -2,9 +2,9 @@
 
 import pytest
 
-from dpsplit.administration import backup_file
-from dpsplit.administration.restore import restore_backup
-from dpsplit.administration.restore_plan import RestoreOptions, plan_restore
+from dpsplit.administration.recovery import backup_file
+from dpsplit.administration.recovery.restore import restore_backup
+from dpsplit.administration.recovery.restore_plan import RestoreOptions, plan_restore
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.protocol.identity import Role
 from dpsplit.rounds.coordinator.registry import BLOB_PREFIX, Candidate, Registry

@@ -5,11 +5,11 @@ import time
 
 import pytest
 
-from dpsplit.administration.fenced_writer import FencedWriter
 from dpsplit.administration.group_changes import GroupEditor
 from dpsplit.administration.label_changes import set_labels
-from dpsplit.administration.restore import reconcile_store
-from dpsplit.administration.restore_plan import RestoreOptions
+from dpsplit.administration.recovery.fenced_writer import FencedWriter
+from dpsplit.administration.recovery.restore import reconcile_store
+from dpsplit.administration.recovery.restore_plan import RestoreOptions
 from dpsplit.common.errors import ConflictError
 from dpsplit.protocol.groups import GroupTable
 from dpsplit.protocol.identity import Role

@@ -8,20 +8,20 @@ from msgspec.structs import replace
 
 from dpsplit.accountant import ledger, records
 from dpsplit.accountant.ledger import BudgetPlan
-from dpsplit.administration import account_restoration
 from dpsplit.administration.change_log import Change, append_change, read_last_confirmation
 from dpsplit.administration.model_changes import log_model_change
 from dpsplit.administration.operator_client import Enrollment, _build_transaction
-from dpsplit.administration.restore import reconcile_store
-from dpsplit.administration.restore_plan import RestoreOptions
+from dpsplit.administration.recovery import account_restoration
+from dpsplit.administration.recovery.restore import reconcile_store
+from dpsplit.administration.recovery.restore_plan import RestoreOptions
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.pki.enrollment import build_default_plan, log_certificates
 from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Role, read_identity
 from dpsplit.rounds.clients.registry_client import RegistryClient
 from dpsplit.store.interface import Entry, Transaction
 from dpsplit.store.records import encode_record
+from dpsplit.trust.enrollment import build_default_plan, log_certificates
 from tests.support.accountant import SMALL_PLAN, open_operator
 from tests.support.approval import build_trained_model, serve_model
 from tests.support.backups import create_backup, replace_store
@@ -167,7 +167,7 @@ async def test_reconcile_does_not_repeat_an_attempt_that_a_stored_action_follows
 async def reconcile_later(deployment, backup_path):
     """Reconcile in 20 minutes, as if the store had been running since now."""
     runtime = deployment.build_runtime(Role.OPERATOR, get_wall_time_s=lambda: time.time() + 1200)
-    with mock.patch("dpsplit.administration.restore_plan._list_gaps", return_value=[(0, time.time())]):
+    with mock.patch("dpsplit.administration.recovery.restore_plan._list_gaps", return_value=[(0, time.time())]):
         return await reconcile_store(runtime, backup_path.with_name("saved"), RestoreOptions(), is_forced=True)
 
 

@@ -12,12 +12,12 @@ from msgspec.structs import replace
 
 from dpsplit.accountant import ledger
 from dpsplit.accountant.server import run_accountant
-from dpsplit.administration.account_restoration import AccountSnapshot, LostPeriod, restore_accounts
-from dpsplit.administration.fenced_writer import FencedWriter
 from dpsplit.administration.model_changes import log_model_change
 from dpsplit.administration.operator_client import Enrollment, open_operator_client
-from dpsplit.administration.restore import reconcile_store
-from dpsplit.administration.restore_plan import RestoreOptions
+from dpsplit.administration.recovery.account_restoration import AccountSnapshot, LostPeriod, restore_accounts
+from dpsplit.administration.recovery.fenced_writer import FencedWriter
+from dpsplit.administration.recovery.restore import reconcile_store
+from dpsplit.administration.recovery.restore_plan import RestoreOptions
 from dpsplit.common.errors import ConflictError, InvalidInputError
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.configuration.privacy import MAX_FPS, PrivacySettings
@@ -25,8 +25,6 @@ from dpsplit.configuration.rounds import AggregationHelperEndpoint
 from dpsplit.device.link import account_link
 from dpsplit.device.spend_record import SpendRecord
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
-from dpsplit.pki.enrollment import build_default_plan
-from dpsplit.pki.helper_keys import HelperKeys
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.protocol.account_messages import CameraSettings
 from dpsplit.protocol.budget_messages import (
@@ -46,6 +44,8 @@ from dpsplit.store.interface import MAX_VALUE_BYTES, MIN_VERSION_KEY, Transactio
 from dpsplit.store.rollback import get_witness_path
 from dpsplit.store.server import reset_store, run_store
 from dpsplit.transport.runtime import Runtime
+from dpsplit.trust.enrollment import build_default_plan
+from dpsplit.trust.helper_keys import HelperKeys
 from tests.support.accountant import SMALL_PLAN, DeviceRun, LinkedRun, enroll_devices, open_operator
 from tests.support.backups import create_backup, replace_store
 from tests.support.command import (
@@ -377,7 +377,8 @@ async def test_unconfirmed_resume_and_raise_count_for_the_training_charge(deploy
             with pytest.raises(InterruptedError):
                 await command
     configure_helper(deployment)
-    monkeypatch.setattr("dpsplit.administration.restore_plan.CLOCK_MARGIN_S", 0)  # omits the statement before the pause
+    # omits the statement before the pause
+    monkeypatch.setattr("dpsplit.administration.recovery.restore_plan.CLOCK_MARGIN_S", 0)
     assert (await replace_store(deployment, path)).max_training_charge == 2 * 125_000
 
 
@@ -385,7 +386,8 @@ async def test_pause_before_a_reconcile_does_not_lower_its_charge(deployment, ba
     async with serve_account_roles(deployment):
         await enroll_round_fleet(deployment)
     configure_helper(deployment)
-    monkeypatch.setattr("dpsplit.administration.restore_plan.read_lost_changes", lambda *_: [])  # none is recent
+    # none is recent
+    monkeypatch.setattr("dpsplit.administration.recovery.restore_plan.read_lost_changes", lambda *_: [])
     async with serve_store(deployment):
         async with open_operator(deployment) as operator:
             await operator.set_training_paused(True)

@@ -10,10 +10,10 @@ import time
 import pytest
 
 from dpsplit.accountant.ledger import BudgetPlan
-from dpsplit.administration.backup_file import write_backup
 from dpsplit.administration.operator_client import Enrollment, open_operator_client
-from dpsplit.administration.restore import choose_reconciliation_path, reconcile_store
-from dpsplit.administration.restore_plan import RestoreOptions
+from dpsplit.administration.recovery.backup_file import write_backup
+from dpsplit.administration.recovery.restore import choose_reconciliation_path, reconcile_store
+from dpsplit.administration.recovery.restore_plan import RestoreOptions
 from dpsplit.common.errors import ConflictError, UnavailableError
 from dpsplit.protocol.identity import Role
 from dpsplit.rounds.clients.registry_client import RegistryClient

@@ -4,9 +4,8 @@ import contextlib
 
 import pytest
 
-from dpsplit.administration.backup_file import read_header, read_verified_pages, write_backup
 from dpsplit.administration.model_changes import log_model_change
-from dpsplit.approval.approver import STATE_FILE_NAME
+from dpsplit.administration.recovery.backup_file import read_header, read_verified_pages, write_backup
 from dpsplit.common.errors import UnavailableError
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.protocol.identity import Role
@@ -19,6 +18,7 @@ from dpsplit.store.interface import Transaction
 from dpsplit.store.records import build_key
 from dpsplit.store.server import run_store
 from dpsplit.store.sqlite_backend import SqliteBackend
+from dpsplit.tools.approval.approver import STATE_FILE_NAME
 from dpsplit.transport.runtime import Runtime
 from tests.support.accountant import open_operator
 from tests.support.approval import build_trained_model, serve_model

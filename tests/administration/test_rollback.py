@@ -9,8 +9,8 @@ import time
 import pytest
 
 from dpsplit.administration.operator_client import open_operator_client
-from dpsplit.administration.restore import reconcile_store
-from dpsplit.administration.restore_plan import RestoreOptions
+from dpsplit.administration.recovery.restore import reconcile_store
+from dpsplit.administration.recovery.restore_plan import RestoreOptions
 from dpsplit.common.errors import ConflictError, FencedError, PermissionDeniedError, UnavailableError
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.privacy.profiles import get_profile

@@ -1,6 +1,6 @@
 import json
 
-from dpsplit.evaluation.accuracy import RESULT_NAMES
+from dpsplit.tools.evaluation.accuracy import RESULT_NAMES
 from tests.support.command import run_command
 from tests.support.datasets import write_synthetic_yolo_dataset
 

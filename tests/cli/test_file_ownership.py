@@ -7,9 +7,9 @@ import pytest
 from dpsplit.common.files import write_file_atomically
 from dpsplit.counts.feed import database
 from dpsplit.launcher.local_configuration import build_local_table, parse_table
-from dpsplit.pki import certificate_requests
 from dpsplit.protocol.identity import Role
 from dpsplit.store.server import initialize_store, reset_store
+from dpsplit.trust import certificate_requests
 
 SERVICE_USER_ID = 1234
 

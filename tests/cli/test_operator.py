@@ -9,10 +9,10 @@ from dpsplit.common.errors import PermissionDeniedError
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.launcher.roles import run_server
-from dpsplit.pki.certificate_requests import create_request
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.credentials import Credentials
 from dpsplit.transport.runtime import Runtime
+from dpsplit.trust.certificate_requests import create_request
 from tests.support.accountant import DeviceRun
 from tests.support.command import run_command_async
 from tests.support.deployment import run_role

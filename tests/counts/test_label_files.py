@@ -5,8 +5,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.pki.device_table import format_label_table, read_label_table
 from dpsplit.protocol.labels import normalize_value
+from dpsplit.trust.device_table import format_label_table, read_label_table
 
 EXPECTED_LABELS = {
     "bus-1": {"site": "Münster Nord", "route": "007", "latitude": "51.96", "longitude": "-7.625"},

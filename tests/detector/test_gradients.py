@@ -20,7 +20,7 @@ EXAMPLES = [example for sample in SAMPLES for example in build_examples(Network(
 @pytest.mark.parametrize("name", MODEL.network_names)
 def test_packaged_graph_equals_the_pytorch_gradient(name):
     torch = pytest.importorskip("torch")
-    from dpsplit.pretraining.export import load_network
+    from dpsplit.tools.pretraining.export import load_network
 
     network = load_network(MODEL, name, MODEL.class_names)
     arrays = {key: torch.tensor(array) for key, array in convert_inputs(EXAMPLES[0], name).items()}

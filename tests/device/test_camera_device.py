@@ -139,7 +139,7 @@ async def test_clip_that_is_inserted_into_a_released_file_is_not_repeated(cluste
 
 async def test_recording_that_release_0_3_has_charged_is_not_released_again(cluster, tmp_path, monkeypatch):
     path = write_test_pattern(tmp_path / "street.mp4")
-    code = "import sys, dpsplit.device.source.video as v; print(v.compute_recording_digest(v.parse_source(sys.argv[1])).hex())"
+    code = "import sys, dpsplit.camera.video as v; print(v.compute_recording_digest(v.parse_source(sys.argv[1])).hex())"
     options = extract_release("bbe796b", tmp_path)
     output = await asyncio.to_thread(subprocess.check_output, [sys.executable, "-c", code, path], text=True, **options)
     with monkeypatch.context() as patch:

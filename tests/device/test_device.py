@@ -235,9 +235,8 @@ async def test_fleet_wide_stop_ends_releases_until_offloading_resumes(cluster):
 
 @pytest.mark.parametrize("field", ["content", "version"])
 async def test_model_with_a_wrong_digest_or_signature_is_never_used(cluster, monkeypatch, field):
-    monkeypatch.setattr(
-        "dpsplit.device.link.models._models_by_digest", {}
-    )  # an earlier test's device may hold the model
+    # an earlier test's device may hold the model
+    monkeypatch.setattr("dpsplit.device.link.models._models_by_digest", {})
     runtime, altered_responses = await cluster.enroll_device(), []
 
     def alter_response(method_name, response):
@@ -436,7 +435,7 @@ async def test_second_board_with_the_same_key_releases_nothing_until_the_first_h
 
 async def test_log_names_an_expired_certificate_and_the_reason_of_local_results(cluster, monkeypatch, caplog):
     with monkeypatch.context() as patch:
-        patch.setattr("dpsplit.pki.authority.CERTIFICATE_LIFETIME_DAYS", -1e-4)
+        patch.setattr("dpsplit.trust.authority.CERTIFICATE_LIFETIME_DAYS", -1e-4)
         cluster.deployment.build_runtime(Role.DEVICE, "camera")
     async with cluster.run_device(cluster.deployment.build_runtime(Role.DEVICE, "camera")) as running:
         await running.detect_until(lambda _: "frames are not offloaded: starting" in caplog.text)

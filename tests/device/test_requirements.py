@@ -14,7 +14,7 @@ for module_name, distribution_names in importlib.metadata.packages_distributions
 """
 CAMERA_SCRIPT = """
 import dpsplit.api, dpsplit.device.source.preview, dpsplit.cli.main, dpsplit.device.camera.video_pipeline
-import dpsplit.launcher.roles, dpsplit.pki.certificate_requests
+import dpsplit.launcher.roles, dpsplit.trust.certificate_requests
 dpsplit.cli.source_options.parse_source_argument("rtsp://127.0.0.1/street")
 """
 

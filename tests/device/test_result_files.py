@@ -54,7 +54,7 @@ def test_named_pipe_keeps_its_mode(tmp_path):
 def test_label_of_a_live_result_is_decided_at_its_write(tmp_path, monkeypatch, times_s, expected_source):
     clock = types.SimpleNamespace(monotonic=iter(times_s).__next__)
     for module_name in ("results", "result_files"):
-        monkeypatch.setattr(f"dpsplit.device.{module_name}.time", clock)
+        monkeypatch.setattr(f"dpsplit.device.camera.{module_name}.time", clock)
     fields = {"device_id": "camera", "frame_index": 0, "timestamp": 0, "model_version": 1, "latency_ms": 90}
     result = FrameResult(**fields, source="offloaded", reason=None, boxes=(Box("cyclist", 1, 0, 0, 1, 1, 7),))
     with contextlib.closing(LineFile(path := tmp_path / "results.jsonl", is_service=False)) as file:

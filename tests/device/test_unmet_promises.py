@@ -7,24 +7,24 @@ import time
 import numpy as np
 import pytest
 
-from dpsplit.audit.appearances import render_appearance
-from dpsplit.audit.copies import AuditTarget, detect_entries
-from dpsplit.audit.galleries import render_faces
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.metrics import compute_accuracy
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView
 from dpsplit.device.source.video import identify_recording, parse_source
-from dpsplit.evaluation.pipeline import release_observations
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.scenes.clips import SceneSettings, render_clip
 from dpsplit.scenes.street.scene import StreetScene
-from tests.audit.test_attacks import attack_candidates
+from dpsplit.tools.audit.appearances import render_appearance
+from dpsplit.tools.audit.copies import AuditTarget, detect_entries
+from dpsplit.tools.audit.galleries import render_faces
+from dpsplit.tools.evaluation.pipeline import release_observations
 from tests.counts.tracking.test_head import send_releases, start_head
 from tests.support.noise import seed_noise
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.video import run_ffmpeg, write_test_pattern
+from tests.tools.audit.test_attacks import attack_candidates
 
 
 def build_detector():

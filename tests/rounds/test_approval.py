@@ -15,25 +15,12 @@ import tomli_w
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from dpsplit.approval.approver import (
-    STATE_FILE_NAME,
-    Approver,
-    ApproverState,
-    find_untrusted_change,
-    list_unattended_faults,
-)
-from dpsplit.approval.inspection import Inspector, _CachedAppearance
-from dpsplit.approval.signed_models import SIGNED_MODELS_FILE_NAME
-from dpsplit.audit.appearances import render_appearance
-from dpsplit.audit.copies import AuditTarget, detect_entries
-from dpsplit.audit.galleries import render_faces
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
 from dpsplit.common.files import write_file_atomically
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import build_model, load_packaged_model
 from dpsplit.device.link.models import HeldModel, ModelUpdater, load_first_model
-from dpsplit.pki.approval_key import find_key_directory, format_public_key, load_approval_key
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
 from dpsplit.protocol.approval import Approval, sign_approval
 from dpsplit.protocol.codec import decode_message, encode_message
@@ -49,6 +36,19 @@ from dpsplit.rounds.clients.registry_client import RegistryClient
 from dpsplit.rounds.coordinator.registry import Candidate, Registry
 from dpsplit.store.interface import SERVING_VERSION_KEY, Transaction
 from dpsplit.store.records import RESTORE_KEY, RestoreMarker
+from dpsplit.tools.approval.approver import (
+    STATE_FILE_NAME,
+    Approver,
+    ApproverState,
+    find_untrusted_change,
+    list_unattended_faults,
+)
+from dpsplit.tools.approval.inspection import Inspector, _CachedAppearance
+from dpsplit.tools.approval.signed_models import SIGNED_MODELS_FILE_NAME
+from dpsplit.tools.audit.appearances import render_appearance
+from dpsplit.tools.audit.copies import AuditTarget, detect_entries
+from dpsplit.tools.audit.galleries import render_faces
+from dpsplit.trust.approval_key import find_key_directory, format_public_key, load_approval_key
 from tests.support.accountant import open_operator
 from tests.support.approval import build_trained_model, serve_model, sign_model
 from tests.support.command import run_command, run_command_async
@@ -161,7 +161,7 @@ async def test_withdrawn_approval_stops_the_releases_until_a_later_one_arrives(d
 def disk_recovery(monkeypatch):
     """Every write of a model or a statement blocks until this event is set."""
     event = threading.Event()
-    for module in ("clients.model_file", "transport.fleet_state"):
+    for module in ("rounds.clients.model_file", "transport.fleet_state"):
         monkeypatch.setattr(
             f"dpsplit.{module}.write_file_atomically",
             lambda *arguments: event.wait(60) and write_file_atomically(*arguments),
@@ -230,7 +230,7 @@ def test_inspection_names_what_is_worse(inspector, monkeypatch):
         PACKAGED.weights, replace(PACKAGED.spec, class_names=("a", "b", "c"), priority_class=None), {}
     )
     assert "no label of the classes a, b, c; pass --data" in inspector.list_faults(renamed, PACKAGED)[0]
-    monkeypatch.setattr("dpsplit.approval.inspection.measure_separations", lambda *_: {"face": 99, "plate": 0})
+    monkeypatch.setattr("dpsplit.tools.approval.inspection.measure_separations", lambda *_: {"face": 99, "plate": 0})
     fault, small_fault = inspector.list_faults(build_trained_model(1), PACKAGED)
     assert fault.startswith("another face moves its releases by 99.00")
     assert small_fault.startswith("with the small network, another face moves its releases by 99.00")

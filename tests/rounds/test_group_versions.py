@@ -5,13 +5,13 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from dpsplit.approval.approver import Approver, read_state
 from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.launcher.roles import load_entry_point
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import ServingVersion
 from dpsplit.rounds.clients.registry_client import RegistryClient
+from dpsplit.tools.approval.approver import Approver, read_state
 from tests.support.accountant import enroll_devices, open_operator
 from tests.support.approval import build_trained_model
 from tests.support.backups import create_backup, replace_store

@@ -5,8 +5,8 @@ import shutil
 import pytest
 
 from dpsplit.common.errors import InvalidInputError
-from dpsplit.pki.helper_keys import HelperKeys, enroll_helper, initialize_helper
 from dpsplit.protocol.identity import Role
+from dpsplit.trust.helper_keys import HelperKeys, enroll_helper, initialize_helper
 from tests.support.accountant import open_operator
 from tests.support.round_cluster import INTERVAL_S
 from tests.support.rounds import UploadFactory

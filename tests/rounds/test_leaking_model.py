@@ -5,13 +5,13 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from dpsplit.approval.inspection import Inspector, _CachedAppearance, measure_separations
-from dpsplit.audit.copies import AuditTarget
-from dpsplit.audit.footage import collect_appearances
-from dpsplit.audit.galleries import render_faces
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, get_profile
+from dpsplit.tools.approval.inspection import Inspector, _CachedAppearance, measure_separations
+from dpsplit.tools.audit.copies import AuditTarget
+from dpsplit.tools.audit.footage import collect_appearances
+from dpsplit.tools.audit.galleries import render_faces
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 
 

@@ -13,8 +13,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from dpsplit.common.errors import InvalidInputError, PermissionDeniedError, UnavailableError
-from dpsplit.datasets.dataset import load_dataset
-from dpsplit.datasets.labelled_images import LabelledImage
+from dpsplit.detector.datasets.dataset import load_dataset
+from dpsplit.detector.datasets.labelled_images import LabelledImage
 from dpsplit.detector.gradients import GradientFunction, build_examples
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.model import build_model, load_model, load_packaged_model

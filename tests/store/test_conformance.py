@@ -7,7 +7,7 @@ import os
 import pytest
 import pytest_asyncio
 
-from dpsplit.administration.fenced_writer import FENCE_KEY, FencedWriter
+from dpsplit.administration.recovery.fenced_writer import FENCE_KEY, FencedWriter
 from dpsplit.common.errors import (
     DpsplitError,
     InvalidInputError,

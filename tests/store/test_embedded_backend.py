@@ -1,10 +1,10 @@
-from dpsplit.pki.helper_keys import initialize_helper
 from dpsplit.protocol.identity import Role
 from dpsplit.rounds.aggregation_helper import server
 from dpsplit.rounds.aggregation_helper.server import ANSWER_KEY
 from dpsplit.store.blobs import get_blob, put_blob
 from dpsplit.store.interface import ABSENT_REVISION, Transaction
 from dpsplit.transport.runtime import Runtime
+from dpsplit.trust.helper_keys import initialize_helper
 from tests.support.round_cluster import run_round_cluster
 
 

@@ -10,11 +10,11 @@ from dpsplit.detector.view import CameraView
 from dpsplit.device.frames import Camera
 from dpsplit.device.link.account_link import AccountLink
 from dpsplit.device.link.budget import Budget
-from dpsplit.pki.enrollment import build_default_plan, enroll_local_devices
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.protocol import budget_messages
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import verify_statement
+from dpsplit.trust.enrollment import build_default_plan, enroll_local_devices
 
 SMALL_PLAN = BudgetPlan(feature_budget=1000, training_budget=1_000_000, planned_frame_count=500)
 CALL_TIMEOUT_S = 60

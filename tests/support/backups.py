@@ -2,9 +2,9 @@
 
 import time
 
-from dpsplit.administration.backup_file import write_backup
-from dpsplit.administration.restore import restore_backup
-from dpsplit.administration.restore_plan import RestoreOptions, plan_restore
+from dpsplit.administration.recovery.backup_file import write_backup
+from dpsplit.administration.recovery.restore import restore_backup
+from dpsplit.administration.recovery.restore_plan import RestoreOptions, plan_restore
 from dpsplit.protocol.identity import Role
 from dpsplit.store.server import reset_store
 from tests.support.store import open_store, serve_store

@@ -16,13 +16,13 @@ from dpsplit.launcher.feed_setup import build_feed_service_table
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
 from dpsplit.launcher.processes import Launcher
 from dpsplit.launcher.roles import ServerProgram
-from dpsplit.pki.authority import Authority
-from dpsplit.pki.enrollment import build_default_plan, enroll_local_devices
 from dpsplit.protocol.control_room_messages import LIST_CAMERAS, QUERY_COUNTS, CamerasRequest, CountsRequest
 from dpsplit.protocol.identity import Role
 from dpsplit.store.client import connect_store
 from dpsplit.transport.rpc_server import serve_methods
 from dpsplit.transport.runtime import Runtime
+from dpsplit.trust.authority import Authority
+from dpsplit.trust.enrollment import build_default_plan, enroll_local_devices
 from tests.support.command import run_command_async
 from tests.support.deployment import wait_until
 from tests.support.feed import LAYOUT, WALK, ScriptedWorker

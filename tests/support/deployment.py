@@ -6,11 +6,11 @@ import time
 
 from dpsplit.common.events import Ready
 from dpsplit.launcher.local_configuration import build_local_table, parse_table
-from dpsplit.pki.approval_key import create_approval_key, format_public_key
-from dpsplit.pki.authority import Authority
-from dpsplit.pki.helper_keys import HelperKeys, initialize_helper, write_helper_certificate
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime
+from dpsplit.trust.approval_key import create_approval_key, format_public_key
+from dpsplit.trust.authority import Authority
+from dpsplit.trust.helper_keys import HelperKeys, initialize_helper, write_helper_certificate
 
 
 class Deployment:

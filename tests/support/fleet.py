@@ -6,10 +6,10 @@ import contextlib
 from dpsplit.common.errors import DpsplitError
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
-from dpsplit.pki.authority import Authority
 from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
+from dpsplit.trust.authority import Authority
 from tests.support.command import run_command_async
 from tests.support.detection import DetectionCluster, RecordingNetwork
 

@@ -7,8 +7,8 @@ import numpy as np
 
 from dpsplit.administration.group_changes import GroupEditor, build_selector
 from dpsplit.administration.label_changes import set_labels
-from dpsplit.approval.group_versions import GroupVersions, VersionRequest
 from dpsplit.protocol.groups import Rule, SettingKind
+from dpsplit.tools.approval.group_versions import GroupVersions, VersionRequest
 from tests.support.accountant import open_operator
 
 ACCEPTING_INSPECTOR = types.SimpleNamespace(list_faults=lambda *_: [], measure_pair=lambda *_: ())

@@ -42,9 +42,9 @@ from dpsplit.protocol.datagrams import (
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.signatures import Signed
 from dpsplit.scenes.clips import SceneSettings, render_clip
-from dpsplit.simulation import recorder, recorder_network
-from dpsplit.simulation.final_read import FinalState, StoredVersion, write_final_state
-from dpsplit.simulation.history import DeviceRecord, FaultRecord, RunRecord, write_run_record
+from dpsplit.tools.simulation import recorder, recorder_network
+from dpsplit.tools.simulation.final_read import FinalState, StoredVersion, write_final_state
+from dpsplit.tools.simulation.history import DeviceRecord, FaultRecord, RunRecord, write_run_record
 from dpsplit.transport.network import Network
 
 APPROVAL_KEY = Ed25519PrivateKey.generate()

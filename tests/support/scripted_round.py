@@ -14,7 +14,7 @@ from dpsplit.privacy.aggregation.masking import build_mechanism, sum_masks
 from dpsplit.protocol import budget_messages, messages, round_messages
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.round_messages import Commitment, Contribution, Manifest, SumUploadsRequest, Upload, UploadHeader
-from dpsplit.simulation.final_read import StoredVersion
+from dpsplit.tools.simulation.final_read import StoredVersion
 from tests.support.scripted_history import ScriptedDevice, ScriptedProcess, add_dummy_signature, build_version
 
 VALUE_COUNT = 12_000

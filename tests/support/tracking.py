@@ -9,7 +9,7 @@ from dpsplit.detector.frames import Letterbox
 from dpsplit.detector.spec import DEFAULT_LOG_ASPECTS, ModelSpec
 from dpsplit.detector.stillness import StillnessMonitor
 from dpsplit.detector.view import CameraView
-from dpsplit.evaluation.pipeline import release_observations, track_payloads
+from dpsplit.tools.evaluation.pipeline import release_observations, track_payloads
 
 SPEC = ModelSpec(class_names=("pedestrian", "cyclist", "vehicle"), priority_class=None, log_aspects=DEFAULT_LOG_ASPECTS)
 FULL_PICTURE = Letterbox(256, 192)

@@ -22,8 +22,6 @@ from dpsplit.common.errors import (
     UnavailableError,
 )
 from dpsplit.monitoring.status import StatusPoller
-from dpsplit.pki import authority
-from dpsplit.pki.authority import CERTIFICATE_LIFETIME_DAYS
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.health_messages import GET_HEALTH, LIST_OUTDATED_DEVICES
 from dpsplit.protocol.identity import Identity, Role
@@ -33,6 +31,8 @@ from dpsplit.transport import caller_limits, rpc_server, tls_stream
 from dpsplit.transport.http_connection import MAX_HEAD_BYTES
 from dpsplit.transport.rpc_client import ReplicaClient
 from dpsplit.transport.rpc_server import serve_methods
+from dpsplit.trust import authority
+from dpsplit.trust.authority import CERTIFICATE_LIFETIME_DAYS
 from tests.support.deployment import Deployment, wait_until
 
 ECHO = Method("echo", bytes, bytes, [Role.DEVICE], max_request_bytes=100, max_response_bytes=100)

@@ -123,15 +123,14 @@ def audit_model(
     as_json: JsonOption = False,
 ) -> None:
     """Attack faces and plates over 10 s appearances, at the most that the token bucket allows."""
-    from dpsplit.device.camera.network_pacer import (
-        MAX_STRIDE,  # which imports Numba, so no other command may wait for it
-    )
+    # It imports Numba, so no other command may wait for it
+    from dpsplit.device.camera.network_pacer import MAX_STRIDE
 
     if stride > MAX_STRIDE:
         raise InvalidInputError(f"--stride must be at most {MAX_STRIDE}, got {stride}")
     loaded_graphs, loaded_model = model_options.load_detector(model, graphs, network)
     if timing:
-        from dpsplit.audit.timing import TimingSettings, run_timing_audit
+        from dpsplit.tools.audit.timing import TimingSettings, run_timing_audit
 
         settings = TimingSettings(model=loaded_model, duration_s=duration or 60, seed=seed, graph_directory=graphs)
         report = run_timing_audit(settings)
@@ -143,13 +142,13 @@ def audit_model(
     model_options.require_module("skimage")
     if picture and not (picture.suffix.lower() == ".png" and picture.parent.is_dir()):
         raise InvalidInputError(f"--picture = {picture}: expected a .png file in an existing directory")
-    from dpsplit.audit import galleries
-    from dpsplit.audit.copies import AuditTarget
-    from dpsplit.audit.door_audit import audit_doors
-    from dpsplit.audit.door_footage import collect_doors
-    from dpsplit.audit.footage import collect_appearances
-    from dpsplit.audit.informed_audit import audit_appearances
-    from dpsplit.audit.trained_audit import run_trained_attacks
+    from dpsplit.tools.audit import galleries
+    from dpsplit.tools.audit.copies import AuditTarget
+    from dpsplit.tools.audit.door_audit import audit_doors
+    from dpsplit.tools.audit.door_footage import collect_doors
+    from dpsplit.tools.audit.footage import collect_appearances
+    from dpsplit.tools.audit.informed_audit import audit_appearances
+    from dpsplit.tools.audit.trained_audit import run_trained_attacks
 
     target = AuditTarget(
         graphs=loaded_graphs,

@@ -23,8 +23,8 @@ from dpsplit.cli.output import JsonOption, Result, format_number, print_note
 from dpsplit.common.errors import DpsplitError
 
 if TYPE_CHECKING:
-    from dpsplit.administration.restore import RestoreResult
-    from dpsplit.administration.restore_plan import RestoreOptions
+    from dpsplit.administration.recovery.restore import RestoreResult
+    from dpsplit.administration.recovery.restore_plan import RestoreOptions
 
 
 def create_backup(
@@ -43,7 +43,7 @@ def create_backup(
     ] = None,
 ) -> Result:
     """Write a consistent backup of the accounts, models, lines and counts to a file."""
-    from dpsplit.administration.backup_file import write_backup
+    from dpsplit.administration.recovery.backup_file import write_backup
     from dpsplit.transport.rpc_client import retry_unavailable
 
     write_file = functools.partial(
@@ -75,7 +75,7 @@ def _build_restore_options(
     reason: ReasonOption = "",
     is_confirmed: YesOption = False,
 ) -> "RestoreOptions":
-    from dpsplit.administration.restore_plan import RestoreOptions
+    from dpsplit.administration.recovery.restore_plan import RestoreOptions
 
     if is_change_log_lost:
         changes = (
@@ -111,9 +111,9 @@ def restore_store(
     as_json: JsonOption = False,
 ) -> None:
     """Load a backup into a new store, and charge every device the most that it can have spent since."""
-    from dpsplit.administration.backup_file import restore_counts
-    from dpsplit.administration.restore import restore_backup
-    from dpsplit.administration.restore_plan import plan_restore
+    from dpsplit.administration.recovery.backup_file import restore_counts
+    from dpsplit.administration.recovery.restore import restore_backup
+    from dpsplit.administration.recovery.restore_plan import plan_restore
 
     stopped_at_s = stopped_at.timestamp() if stopped_at else None
     options = dataclasses.replace(options, stopped_at_s=stopped_at_s, are_versions_lost=are_versions_lost)
@@ -142,7 +142,7 @@ def reconcile_store(
     configuration_path: ConfigurationOption = Path(),
 ) -> Result:
     """Return a store that was put back from a copy to service, and charge for the time that it has lost."""
-    from dpsplit.administration import restore
+    from dpsplit.administration.recovery import restore
 
     path = restore.choose_reconciliation_path(runtime)
     reconcile = functools.partial(restore.reconcile_store, runtime, path, options, is_forced=is_forced)

@@ -13,11 +13,11 @@ def check_recorded_run(
     as_json: JsonOption = False,
 ) -> None:
     """Check a recorded history again. The exit status is 1 if a promise is violated, or a host was lost."""
-    from dpsplit.simulation.checker import check_history
-    from dpsplit.simulation.history import RUN_FILE_NAME
-    from dpsplit.simulation.layout import HISTORY_DIRECTORY_NAME
-    from dpsplit.simulation.report import build_promise_table
-    from dpsplit.simulation.report.content import build_report
+    from dpsplit.tools.simulation.checker import check_history
+    from dpsplit.tools.simulation.history import RUN_FILE_NAME
+    from dpsplit.tools.simulation.layout import HISTORY_DIRECTORY_NAME
+    from dpsplit.tools.simulation.report import build_promise_table
+    from dpsplit.tools.simulation.report.content import build_report
 
     history_directory = directory if (directory / RUN_FILE_NAME).exists() else directory / HISTORY_DIRECTORY_NAME
     report = build_report(check_history(history_directory))

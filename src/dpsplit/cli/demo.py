@@ -13,10 +13,10 @@ def run_demo(output_directory: OutputDirectoryOption = Path("dpsplit-demo"), as_
 
     from dpsplit.cli.simulation_display import ConsoleDisplay, print_report
     from dpsplit.common.parallel import count_cores
-    from dpsplit.simulation.demo import build_demo_scenario
-    from dpsplit.simulation.layout import Layout
-    from dpsplit.simulation.placement import Placement
-    from dpsplit.simulation.runner import run_simulation
+    from dpsplit.tools.simulation.demo import build_demo_scenario
+    from dpsplit.tools.simulation.layout import Layout
+    from dpsplit.tools.simulation.placement import Placement
+    from dpsplit.tools.simulation.runner import run_simulation
 
     scenario = build_demo_scenario(core_count=count_cores(), memory_bytes=psutil.virtual_memory().available)
     with contextlib.closing(ConsoleDisplay(scenario)) as display:

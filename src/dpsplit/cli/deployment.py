@@ -36,7 +36,7 @@ def create_deployment(
     from dpsplit.configuration.deployment import CONFIGURATION_FILE_NAME, load_configuration
     from dpsplit.configuration.settings import read_toml_file
     from dpsplit.launcher.initialization import build_deployment_table, initialize_deployment
-    from dpsplit.pki.approval_key import choose_user_key_directory
+    from dpsplit.trust.approval_key import choose_user_key_directory
 
     file_content, key_path = None, None
 
@@ -84,7 +84,7 @@ def create_helper(
     """Create the keys and the store of an aggregation helper, on the machine of the party that operates it."""
     import tomli_w
 
-    from dpsplit.pki.helper_keys import initialize_helper
+    from dpsplit.trust.helper_keys import initialize_helper
 
     public_keys = initialize_helper(directory, name)
     table = tomli_w.dumps(

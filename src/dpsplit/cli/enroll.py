@@ -32,8 +32,8 @@ if TYPE_CHECKING:
     from dpsplit.accountant.budget_options import BudgetOptions
     from dpsplit.accountant.ledger import BudgetPlan
     from dpsplit.administration.operator_client import Enrollment
-    from dpsplit.pki.authority import Authority
     from dpsplit.protocol.labels import Labels
+    from dpsplit.trust.authority import Authority
 
 app = CommandGroup("Issue and renew credentials, and open accounts.")
 
@@ -56,8 +56,8 @@ def _open_authority(
 ) -> "Authority":
     """Lock the authority until the command ends. `rotate` replaces its keys, so it excludes every other command."""
     from dpsplit.configuration.deployment import get_deployment_directory, load_configuration
-    from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority, lock_authority
-    from dpsplit.pki.revocation import record_local_identities
+    from dpsplit.trust.authority import AUTHORITY_DIRECTORY_NAME, Authority, lock_authority
+    from dpsplit.trust.revocation import record_local_identities
 
     directory = authority_directory or get_deployment_directory(configuration_path) / AUTHORITY_DIRECTORY_NAME
     context.with_resource(lock_authority(directory, is_exclusive=context.info_name == "rotate"))
@@ -77,8 +77,8 @@ def write_request(
     output_directory: OutputDirectoryOption = Path(),
 ) -> Result:
     """On the device or server: generate its key, and write NAME.csr for the operator."""
-    from dpsplit.pki.certificate_requests import REQUEST_SUFFIX, create_request
     from dpsplit.protocol.identity import Role
+    from dpsplit.trust.certificate_requests import REQUEST_SUFFIX, create_request
 
     content, identity = create_request(configuration, Role(role_name), name)
     output_directory.mkdir(parents=True, exist_ok=True)
@@ -106,10 +106,10 @@ def sign_requests(
     """As the operator: open an account for each request, and write NAME.bundle. With --csv, only for its rows."""
     from dpsplit.accountant.budget_options import BudgetOptions, build_plans
     from dpsplit.administration.operator_client import Enrollment
-    from dpsplit.pki import certificate_requests, enrollment
-    from dpsplit.pki.authority import CERTIFICATE_LIFETIME_DAYS
-    from dpsplit.pki.authority_checks import check_authority, check_authority_against_statement
     from dpsplit.protocol.identity import Role
+    from dpsplit.trust import certificate_requests, enrollment
+    from dpsplit.trust.authority import CERTIFICATE_LIFETIME_DAYS
+    from dpsplit.trust.authority_checks import check_authority, check_authority_against_statement
 
     role = Role(role_name)
     applicants = certificate_requests.read_requests(request_paths, role)
@@ -168,7 +168,7 @@ def sign_requests(
 def _read_labels(runtime: OperatorRuntime, csv_path: Path | None) -> "dict[str, Labels]":
     """Return the file's labels, checked before any account is opened. An empty cell removes no label here."""
     from dpsplit.administration.label_changes import check_label_changes
-    from dpsplit.pki.device_table import read_label_table
+    from dpsplit.trust.device_table import read_label_table
 
     rows = read_label_table(csv_path, has_budget_options=True) if csv_path else {}
     labels_by_device = {
@@ -254,8 +254,8 @@ def install_bundle(
     bundle_path: Annotated[Path, typer.Argument(metavar="BUNDLE")], configuration: ConfigurationGroup
 ) -> Result:
     """On the device or server: install the operator's answer. A running process uses it after its next start."""
-    from dpsplit.pki import certificate_requests
     from dpsplit.protocol.identity import read_identity
+    from dpsplit.trust import certificate_requests
 
     certificate = certificate_requests.install_bundle(configuration, bundle_path)
     identity, expiry_date = read_identity(certificate), certificate.not_valid_after_utc.date().isoformat()
@@ -274,7 +274,7 @@ def enroll_devices_locally(
 ) -> Result:
     """Request, sign and install in one step, for devices that run on the operator's own machine."""
     from dpsplit.accountant.budget_options import build_plans
-    from dpsplit.pki.enrollment import enroll_local_devices
+    from dpsplit.trust.enrollment import enroll_local_devices
 
     devices = select_devices(device_ids, csv_path, options, has_labels=True)
     plans = build_plans(runtime.configuration, devices)
@@ -297,9 +297,9 @@ def create_operator(
     reason: ReasonOption = "",
 ) -> Result:
     """With the authority alone: create an operator on this machine, after every other is lost or revoked."""
-    from dpsplit.pki.enrollment import log_certificates
-    from dpsplit.pki.revocation import revoke_credentials
     from dpsplit.protocol.identity import Role, check_name, read_identity
+    from dpsplit.trust.enrollment import log_certificates
+    from dpsplit.trust.revocation import revoke_credentials
 
     directory = configuration.get_credentials_directory(Role.OPERATOR, check_name(name))
     identity = read_identity(authority.issue_credentials(directory, Role.OPERATOR, name))
@@ -318,7 +318,7 @@ def create_operator(
 @app.command("helper")
 def replace_helper(runtime: OperatorRuntime, authority: AuthorityGroup, reason: ReasonOption = "") -> Result:
     """As the operator: trust aggregation_helper.public_keys in place of the earlier helper, and certify them."""
-    from dpsplit.pki.helper_keys import enroll_helper
+    from dpsplit.trust.helper_keys import enroll_helper
 
     directory = run_with_client(runtime, lambda client: enroll_helper(client, authority, reason))
     return Result(
@@ -336,8 +336,8 @@ def renew_certificates(
     output_directory: OutputDirectoryOption = Path(),
 ) -> Result:
     """As the operator: certify the same keys again, in new bundles. Without a BUNDLE, renew this machine's in place."""
-    from dpsplit.pki.certificate_requests import renew_bundles, renew_local_credentials
-    from dpsplit.pki.revocation import read_revoked_device_keys
+    from dpsplit.trust.certificate_requests import renew_bundles, renew_local_credentials
+    from dpsplit.trust.revocation import read_revoked_device_keys
 
     revoked_keys = read_revoked_device_keys(configuration)
     if bundle_paths:
@@ -361,9 +361,9 @@ def revoke_devices(
     configuration_path: ConfigurationOption = Path(),
 ) -> Result:
     """Revoke keys permanently. A device's account stays, for `enroll sign --replace`."""
-    from dpsplit.pki.authority import ROTATED_ROLES
-    from dpsplit.pki.revocation import revoke_credentials
     from dpsplit.protocol.identity import Role
+    from dpsplit.trust.authority import ROTATED_ROLES
+    from dpsplit.trust.revocation import revoke_credentials
 
     role, subjects, notes = Role(role_name), select_devices(names, csv_path), []
     if role is Role.DEVICE:

@@ -21,7 +21,7 @@ from dpsplit.common.errors import InvalidInputError
 from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, PROFILE_EPSILONS
 
 if TYPE_CHECKING:
-    from dpsplit.datasets.dataset import Dataset
+    from dpsplit.detector.datasets.dataset import Dataset
 
 
 def _format_fraction(value: float | None) -> str:
@@ -43,7 +43,7 @@ def _select_model_classes(dataset: "Dataset", class_names: tuple[str, ...]) -> t
 
 
 def _print_report(report: dict[str, Any]) -> None:
-    from dpsplit.evaluation.accuracy import RESULT_NAMES
+    from dpsplit.tools.evaluation.accuracy import RESULT_NAMES
 
     split = f" in the split {report['split']}" if report.get("split") else ""
     print(f"{report['image_count']} images, {report['box_count']} boxes{split}")
@@ -71,13 +71,13 @@ def evaluate_model(
     as_json: JsonOption = False,
 ) -> None:
     """Measure accuracy through the production mechanism and inference path, with every frame released at the cap."""
-    from dpsplit.datasets.dataset import load_dataset
+    from dpsplit.detector.datasets.dataset import load_dataset
     from dpsplit.detector.frames import FRAME_HEIGHT
-    from dpsplit.evaluation.accuracy import evaluate_footage
-    from dpsplit.evaluation.footage import list_dataset_footage, list_synthetic_footage
     from dpsplit.privacy.accounting import COST_PER_EPSILON
     from dpsplit.privacy.levels import LEVEL_COSTS
     from dpsplit.scenes.sprites import CLASS_NAMES
+    from dpsplit.tools.evaluation.accuracy import evaluate_footage
+    from dpsplit.tools.evaluation.footage import list_dataset_footage, list_synthetic_footage
 
     epsilon = PROFILE_EPSILONS[profile] if epsilon is None else epsilon
     if epsilon not in (level_epsilons := [cost // COST_PER_EPSILON for cost in LEVEL_COSTS]):

@@ -57,7 +57,7 @@ def restore_database(path: FileArgument, runtime: OperatorRuntime, name: ServerN
     from dpsplit.counts.feed.database import restore_backup
 
     if zipfile.is_zipfile(path):
-        from dpsplit.administration.backup_file import restore_counts
+        from dpsplit.administration.recovery.backup_file import restore_counts
 
         name = run_calls(runtime, restore_counts(runtime, path))
         return Result({"merged_into": name}, f"merged the counts into those of {name}")
@@ -72,7 +72,7 @@ def export_sums(directory: Annotated[Path, typer.Argument(file_okay=False)], run
     from dpsplit.common.files import write_file_atomically
     from dpsplit.counts.clients.label_client import LabelReader
     from dpsplit.counts.maintenance.hourly_files import export_hourly_files
-    from dpsplit.pki.device_table import format_label_table
+    from dpsplit.trust.device_table import format_label_table
 
     paths = run_calls(runtime, export_hourly_files(runtime, directory))
     table = run_calls(runtime, LabelReader(runtime).fetch_table())

@@ -68,10 +68,10 @@ def set_group(
     import numpy as np
 
     from dpsplit.administration.group_changes import build_selector
-    from dpsplit.approval.group_versions import GroupVersions, VersionRequest
     from dpsplit.detector.model import load_model
     from dpsplit.protocol.groups import Rule, SettingKind
     from dpsplit.protocol.identity import Role
+    from dpsplit.tools.approval.group_versions import GroupVersions, VersionRequest
 
     runtime = options.runtime
     selector = build_selector(conditions or [])
@@ -115,8 +115,8 @@ def remove_group(
 ) -> Result:
     """Remove settings of the group with exactly these labels. Serving weights that are earlier get a new number."""
     from dpsplit.administration.group_changes import build_selector, describe_selector
-    from dpsplit.approval.group_versions import GroupVersions
     from dpsplit.protocol.groups import SettingKind
+    from dpsplit.tools.approval.group_versions import GroupVersions
 
     selector = build_selector(conditions or [])
     choices = {SettingKind.EDGE: has_edge, SettingKind.PAUSE: has_pause, SettingKind.VERSION: has_version}

@@ -31,7 +31,7 @@ def import_labels(
 ) -> Result:
     """Set the file's labels. An empty cell removes its label. Other cameras and other labels stay."""
     from dpsplit.administration.label_changes import set_labels
-    from dpsplit.pki.device_table import read_label_table
+    from dpsplit.trust.device_table import read_label_table
 
     changes = read_label_table(path)
     try:
@@ -45,7 +45,7 @@ def import_labels(
 def export_labels(runtime: MonitorRuntime, conditions: LabelOption = None, as_json: JsonOption = False) -> None:
     """Print the labels as the CSV file that `labels import` reads."""
     from dpsplit.counts.clients.label_client import LabelReader, parse_selector
-    from dpsplit.pki.device_table import format_label_table
+    from dpsplit.trust.device_table import format_label_table
 
     selector = parse_selector(conditions or ())
     table = run_calls(runtime, LabelReader(runtime).fetch_table())

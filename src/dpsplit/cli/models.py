@@ -9,7 +9,6 @@ from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
 import typer
 
-from dpsplit.approval import DEFAULT_MAX_LOSS, DEFAULT_MAX_NORM
 from dpsplit.cli.adapter import CommandGroup, OptionGroup
 from dpsplit.cli.model_options import load_detector
 from dpsplit.cli.operator import (
@@ -27,14 +26,15 @@ from dpsplit.cli.output import (
     print_note,
 )
 from dpsplit.common.errors import DpsplitError, InvalidInputError, NotFoundError
+from dpsplit.tools.approval import DEFAULT_MAX_LOSS, DEFAULT_MAX_NORM
 
 if TYPE_CHECKING:
     from dpsplit.administration.operator_client import OperatorClient
-    from dpsplit.approval.approver import Verdict
-    from dpsplit.approval.inspection import Inspector
     from dpsplit.detector.model import Model
     from dpsplit.protocol.messages import ModelVersion
     from dpsplit.rounds.clients.registry_client import RegistryClient
+    from dpsplit.tools.approval.approver import Verdict
+    from dpsplit.tools.approval.inspection import Inspector
 
 app = CommandGroup("List, export, import, approve and roll back model versions.")
 
@@ -54,7 +54,7 @@ def _find_key_directory(
     configuration_path: ConfigurationOption = Path(),
 ) -> Path:
     from dpsplit.configuration.deployment import get_deployment_directory, load_configuration
-    from dpsplit.pki.approval_key import find_key_directory, load_approval_key
+    from dpsplit.trust.approval_key import find_key_directory, load_approval_key
 
     if key_directory:
         load_approval_key(key_directory)
@@ -80,9 +80,9 @@ class _ApprovalOptions:
 
     @functools.cached_property
     def inspector(self) -> "Inspector":
-        from dpsplit.approval.inspection import Inspector
-        from dpsplit.datasets.dataset import load_dataset
+        from dpsplit.detector.datasets.dataset import load_dataset
         from dpsplit.detector.graphs import load_graphs
+        from dpsplit.tools.approval.inspection import Inspector
 
         graphs = load_graphs(self.runtime.configuration.model.graph_directory)
         dataset = load_dataset(self.data) if self.data else None
@@ -221,14 +221,14 @@ def roll_back_model(
 def _commit_model(options: _ApprovalOptions, model: "Model", name: str, reason: str, **source: Any) -> Result:
     from dpsplit.administration.change_log import append_change
     from dpsplit.administration.model_changes import log_model_change
-    from dpsplit.approval.approver import (
+    from dpsplit.tools.approval.approver import (
         Approver,
         find_untrusted_change,
         list_measured_faults,
         list_references,
         read_state,
     )
-    from dpsplit.pki.approval_key import KEY_FILE_NAME
+    from dpsplit.trust.approval_key import KEY_FILE_NAME
 
     runtime = options.runtime
     has_key = (options.key_directory / KEY_FILE_NAME).exists()
@@ -288,9 +288,9 @@ def approve_version(
 
     from dpsplit.administration.model_changes import log_serving_version
     from dpsplit.administration.operator_client import open_operator_client
-    from dpsplit.approval.approver import Approver
     from dpsplit.detector.model import load_model
     from dpsplit.protocol.account_messages import check_reason
+    from dpsplit.tools.approval.approver import Approver
     from dpsplit.transport.rpc_client import generate_backoff_delays
 
     if watch and (version or model_path or withdraws_earlier):
@@ -375,7 +375,7 @@ def create_key(
 ) -> None:
     """Create an approval key, for a deployment of an earlier release or for a data protection officer."""
     from dpsplit.configuration.deployment import append_table, get_configuration_file, load_configuration
-    from dpsplit.pki.approval_key import (
+    from dpsplit.trust.approval_key import (
         APPROVAL_DIRECTORY_NAME,
         KEY_FILE_NAME,
         create_approval_key,

@@ -137,8 +137,8 @@ def select_devices(
 ) -> dict[str, "BudgetOptions"]:
     """Return the named devices, or those of the CSV file. A value in the file overrides the one in `options`."""
     from dpsplit.accountant.budget_options import BudgetOptions
-    from dpsplit.pki.device_table import read_device_table
     from dpsplit.protocol.identity import check_name
+    from dpsplit.trust.device_table import read_device_table
 
     options = options or BudgetOptions()
     if bool(device_ids) == bool(csv_path):

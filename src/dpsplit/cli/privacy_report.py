@@ -57,8 +57,8 @@ def create_privacy_report(
 
 def _list_approval_key_warnings(configuration_path: Path) -> list[str]:
     from dpsplit.configuration.deployment import get_deployment_directory, load_configuration
-    from dpsplit.pki.approval_key import APPROVAL_DIRECTORY_NAME, KEY_FILE_NAME, get_user_key_directory
     from dpsplit.protocol.identity import Role
+    from dpsplit.trust.approval_key import APPROVAL_DIRECTORY_NAME, KEY_FILE_NAME, get_user_key_directory
 
     configuration = load_configuration(configuration_path)
     has_server = any(

@@ -11,7 +11,7 @@ from dpsplit.cli.output import Result
 
 if TYPE_CHECKING:
     from dpsplit.administration.operator_client import OperatorClient
-    from dpsplit.pki.authority import Authority
+    from dpsplit.trust.authority import Authority
 
 
 def rotate_keys(
@@ -26,8 +26,8 @@ def rotate_keys(
     reason: ReasonOption = "",
 ) -> Result:
     """Replace the authority and the signing keys. Each step renews this machine's credentials and each BUNDLE."""
-    from dpsplit.pki.certificate_requests import renew_bundles, renew_local_credentials
-    from dpsplit.pki.rotation import advance_rotation, list_revoked_key_holders
+    from dpsplit.trust.certificate_requests import renew_bundles, renew_local_credentials
+    from dpsplit.trust.rotation import advance_rotation, list_revoked_key_holders
 
     def confirm_lagging_hosts(names: list[str]) -> None:
         summary = f"These {len(names):,} hosts are cut off until they have installed new credentials:"

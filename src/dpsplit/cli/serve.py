@@ -48,9 +48,9 @@ def serve_broker(
     """Run Mosquitto as the MQTT broker, and refuse revoked keys."""
     from dpsplit.counts.broker.service import run_broker
     from dpsplit.launcher.roles import configure_logging, run_until_terminated
-    from dpsplit.pki.certificate_requests import BROKER_NAME
     from dpsplit.protocol.identity import Role
     from dpsplit.transport.runtime import Runtime
+    from dpsplit.trust.certificate_requests import BROKER_NAME
 
     runtime = Runtime(configuration, Role.MONITOR, BROKER_NAME)
 

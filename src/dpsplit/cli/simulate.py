@@ -39,9 +39,9 @@ def simulate_scenario(
     as_json: JsonOption = False,
 ) -> None:
     """Run a cluster and a fleet through a scenario's faults, and check every promise against the history."""
-    from dpsplit.simulation.placement import Placement
-    from dpsplit.simulation.random_schedule import add_random_faults
-    from dpsplit.simulation.scenario import load_scenario
+    from dpsplit.tools.simulation.placement import Placement
+    from dpsplit.tools.simulation.random_schedule import add_random_faults
+    from dpsplit.tools.simulation.scenario import load_scenario
 
     scenario = load_scenario(scenario_path)
     if fault_seed is not None:
@@ -57,8 +57,8 @@ def simulate_scenario(
         )
 
     from dpsplit.cli.simulation_display import ConsoleDisplay, print_report
-    from dpsplit.simulation.layout import Layout
-    from dpsplit.simulation.runner import run_simulation
+    from dpsplit.tools.simulation.layout import Layout
+    from dpsplit.tools.simulation.runner import run_simulation
 
     layout = Layout(output_directory, data_directory)
     with contextlib.closing(ConsoleDisplay(scenario)) as display:

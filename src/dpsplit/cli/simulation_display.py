@@ -9,10 +9,10 @@ import rich.progress
 import typer
 
 from dpsplit.cli.output import print_json, stderr_console, stdout_console
-from dpsplit.simulation.monitor import Progress
-from dpsplit.simulation.report import build_promise_table, describe_verdict
-from dpsplit.simulation.runner import has_failed
-from dpsplit.simulation.scenario import Scenario
+from dpsplit.tools.simulation.monitor import Progress
+from dpsplit.tools.simulation.report import build_promise_table, describe_verdict
+from dpsplit.tools.simulation.runner import has_failed
+from dpsplit.tools.simulation.scenario import Scenario
 
 _LOG_INTERVAL_S = 5
 

@@ -30,8 +30,8 @@ def get_status(runtime: MonitorRuntime, configuration_path: ConfigurationOption 
 
     from dpsplit.configuration.deployment import get_deployment_directory
     from dpsplit.monitoring.status import StatusPoller, find_camera_outage
-    from dpsplit.pki.expiry import list_expiry_warnings
     from dpsplit.protocol.identity import Role
+    from dpsplit.trust.expiry import list_expiry_warnings
 
     async def sample_status() -> dict[str, Any]:
         poller = StatusPoller(runtime)

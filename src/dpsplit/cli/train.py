@@ -12,10 +12,10 @@ from dpsplit.cli.source_options import CameraTypeOption, FaceSizesOption, check_
 from dpsplit.common.errors import InvalidInputError
 
 if TYPE_CHECKING:
-    from dpsplit.datasets.dataset import Dataset
+    from dpsplit.detector.datasets.dataset import Dataset
     from dpsplit.detector.graphs import Graphs
     from dpsplit.detector.model import Model
-    from dpsplit.pretraining.optimization import Progress
+    from dpsplit.tools.pretraining.optimization import Progress
 
 # One network serves every camera and profile, so these options are accepted and have no effect.
 _UnusedOption = Annotated[list[str] | None, typer.Option("--profile", "--camera", hidden=True)]
@@ -60,14 +60,14 @@ def train_model(
     if video or photographs:
         require_module("transformers")
     from dpsplit.common.files import write_file_atomically
-    from dpsplit.datasets.dataset import load_dataset
+    from dpsplit.detector.datasets.dataset import load_dataset
     from dpsplit.detector.model import load_initial_model
-    from dpsplit.pretraining.collages import build_collage_sampler
-    from dpsplit.pretraining.photographs import label_photographs
-    from dpsplit.pretraining.replicas import get_launched_replica
-    from dpsplit.pretraining.sources import build_footage_source, build_packaged_source
-    from dpsplit.pretraining.training import TrainingSettings, build_spec, train_network
-    from dpsplit.pretraining.video_labels import label_videos
+    from dpsplit.tools.pretraining.collages import build_collage_sampler
+    from dpsplit.tools.pretraining.photographs import label_photographs
+    from dpsplit.tools.pretraining.replicas import get_launched_replica
+    from dpsplit.tools.pretraining.sources import build_footage_source, build_packaged_source
+    from dpsplit.tools.pretraining.training import TrainingSettings, build_spec, train_network
+    from dpsplit.tools.pretraining.video_labels import label_videos
 
     initial_model = None if init == "none" else load_initial_model(None if init == "packaged" else Path(init))
     output.parent.mkdir(parents=True, exist_ok=True)
@@ -111,7 +111,7 @@ def export_model_graphs(
 ) -> None:
     """Write the ONNX graphs of the networks. They hold no weights."""
     require_module("onnxscript")
-    from dpsplit.pretraining.export import export_graphs
+    from dpsplit.tools.pretraining.export import export_graphs
 
     export_graphs(directory, class_count=class_count)
     stderr_console.print(f"wrote the graphs to {directory}", soft_wrap=True)
@@ -133,7 +133,7 @@ def _prepare_graphs(directory: Path | None, class_count: int) -> "Graphs":
 
 def _match_classes(dataset: "Dataset", initial_model: "Model") -> tuple[str, ...]:
     from dpsplit.detector.graphs import load_graphs
-    from dpsplit.pretraining.class_matching import match_class_names
+    from dpsplit.tools.pretraining.class_matching import match_class_names
 
     try:
         load_graphs().check_model(initial_model)

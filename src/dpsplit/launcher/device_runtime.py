@@ -59,8 +59,8 @@ async def open_device_runtime(
     from dpsplit.accountant.budget_options import BudgetOptions
     from dpsplit.launcher.initialization import OPERATOR_NAME, build_deployment_table, initialize_deployment
     from dpsplit.launcher.processes import run_servers
-    from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
-    from dpsplit.pki.enrollment import enroll_local_devices
+    from dpsplit.trust.authority import AUTHORITY_DIRECTORY_NAME, Authority
+    from dpsplit.trust.enrollment import enroll_local_devices
 
     device_id, warp_secret = device_id or EMBEDDED_DEVICE_ID, load_temporary_warp_secret()
     with tempfile.TemporaryDirectory(prefix="dpsplit-") as directory_name:

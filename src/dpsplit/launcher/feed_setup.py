@@ -11,7 +11,6 @@ from dpsplit.common.files import inherit_directory_owner
 from dpsplit.configuration.deployment import append_table, get_configuration_file, load_configuration
 from dpsplit.configuration.endpoints import LOOPBACK_HOST, FeedServiceEndpoint, get_partition, is_valid_host
 from dpsplit.launcher.local_configuration import generate_free_ports
-from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
 from dpsplit.protocol.identity import Role, check_name
 from dpsplit.protocol.partitions import (
     ALL_CAMERAS,
@@ -21,6 +20,7 @@ from dpsplit.protocol.partitions import (
     select_outermost,
 )
 from dpsplit.transport.credentials import TRUST_FILE_NAME
+from dpsplit.trust.authority import AUTHORITY_DIRECTORY_NAME, Authority
 
 DEFAULT_NAME = "feed"
 

@@ -20,18 +20,18 @@ from dpsplit.detector.spec import list_duplicate_classes
 from dpsplit.launcher.feed_setup import build_feed_service_table
 from dpsplit.launcher.local_configuration import build_local_table, parse_table
 from dpsplit.launcher.staged_configuration import StagedConfiguration
-from dpsplit.pki.approval_key import (
+from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, PROFILE_EPSILONS
+from dpsplit.protocol.identity import Role
+from dpsplit.store.server import initialize_store
+from dpsplit.trust.approval_key import (
     APPROVAL_DIRECTORY_NAME,
     choose_approval_key,
     format_approval_table,
     format_public_key,
     save_approval_key,
 )
-from dpsplit.pki.authority import AUTHORITY_DIRECTORY_NAME, Authority
-from dpsplit.pki.helper_keys import HelperKeys, initialize_helper, write_helper_certificate
-from dpsplit.privacy.profiles import DEFAULT_PROFILE_NAME, PROFILE_EPSILONS
-from dpsplit.protocol.identity import Role
-from dpsplit.store.server import initialize_store
+from dpsplit.trust.authority import AUTHORITY_DIRECTORY_NAME, Authority
+from dpsplit.trust.helper_keys import HelperKeys, initialize_helper, write_helper_certificate
 
 OPERATOR_NAME = "operator"
 MONITOR_NAME = "monitor"

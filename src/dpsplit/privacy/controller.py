@@ -10,7 +10,7 @@ from typing import Annotated
 
 import numpy as np
 
-from dpsplit.flat_objects import ArrayOf, FlatObject, declare_fields
+from dpsplit.common.flat_objects import ArrayOf, FlatObject, declare_fields
 from dpsplit.privacy.layout import COVERED_STATUS, STATUS_INTERVAL
 from dpsplit.privacy.spending import SpendingLimits
 

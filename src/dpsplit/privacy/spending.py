@@ -4,7 +4,7 @@ import functools
 import math
 from dataclasses import dataclass
 
-from dpsplit.flat_objects import FlatObject, declare_fields
+from dpsplit.common.flat_objects import FlatObject, declare_fields
 from dpsplit.privacy.levels import LEVEL_COSTS
 
 

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from dpsplit.detector.view import CameraView
-from dpsplit.evaluation.pipeline import release_observations, track_payloads
 from dpsplit.privacy.release import create_release
+from dpsplit.tools.evaluation.pipeline import release_observations, track_payloads
 from tests.counts.feed.test_observed_time import Pipeline
 from tests.counts.feed.test_state import open_service
 from tests.support.feed import COST, FPS, SPEC, WALK

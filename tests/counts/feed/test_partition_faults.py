@@ -12,7 +12,7 @@ import tomllib
 import pytest
 import tomli_w
 
-from dpsplit.administration.backup_file import read_header
+from dpsplit.administration.recovery.backup_file import read_header
 from dpsplit.common.errors import UnavailableError
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.configuration.endpoints import get_partition

@@ -16,8 +16,8 @@ from dpsplit.detector.replies import decode_reply
 from dpsplit.detector.view import CameraView
 from dpsplit.device.camera.results import ResultFormat
 from dpsplit.device.frames import DetectionResult
-from dpsplit.evaluation.pipeline import release_observations, track_payloads
 from dpsplit.privacy.levels import LEVEL_COSTS
+from dpsplit.tools.evaluation.pipeline import release_observations, track_payloads
 from tests.support.noise import seed_noise
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.replies import encode_reply

@@ -15,8 +15,8 @@ import pytest
 from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.detector.frames import encode_png
 from dpsplit.device.source.video import VideoSource, parse_source, probe_source, read_frames
-from dpsplit.pki.authority import Authority
 from dpsplit.protocol.identity import Role
+from dpsplit.trust.authority import Authority
 from tests.support.video import RTSP_PASSWORD, RtspServer, run_ffmpeg, write_test_pattern, write_video
 
 

@@ -8,9 +8,9 @@ import aiohttp
 
 from dpsplit.common.errors import DpsplitError
 from dpsplit.protocol import datagrams, messages
-from dpsplit.simulation import recorder
-from dpsplit.simulation.precomputed_devices import PrecomputedDevice
-from dpsplit.simulation.recorded_events import ReleaseSampled
+from dpsplit.tools.simulation import recorder
+from dpsplit.tools.simulation.precomputed_devices import PrecomputedDevice
+from dpsplit.tools.simulation.recorded_events import ReleaseSampled
 from dpsplit.transport import datagram_server
 from dpsplit.transport.credentials import Credentials
 from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S, _Call

@@ -6,9 +6,9 @@ from collections.abc import Callable
 import numpy as np
 from numpy.typing import NDArray
 
+from dpsplit.common.flat_objects import FlatObject, declare_fields
 from dpsplit.configuration.privacy import MAX_FPS
 from dpsplit.device.transitions import GrantReceived
-from dpsplit.flat_objects import FlatObject, declare_fields
 from dpsplit.privacy.spending import SpendingLimits
 from dpsplit.protocol.budget_messages import MAX_BUDGET_FRACTION, MAX_GRANT_S, ReserveBudgetRequest
 from dpsplit.protocol.signatures import Signed

@@ -4,10 +4,10 @@ import ctypes
 import math
 from typing import Annotated
 
+from dpsplit.common.flat_objects import FlatObject, declare_fields
 from dpsplit.device.link.budget import Budget
 from dpsplit.device.link.pending_slot import PendingSlot
 from dpsplit.device.transitions import Action, SendDatagram, SessionOpened
-from dpsplit.flat_objects import FlatObject, declare_fields
 from dpsplit.privacy.release import Release
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.datagrams import (

@@ -5,10 +5,10 @@
 
 import math
 
+from dpsplit.common.flat_objects import FlatObject, declare_fields
 from dpsplit.device.link.edge_session import HEARTBEAT_RETRY_S, EdgeSession, Window
 from dpsplit.device.link.edge_trial import State, Trial
 from dpsplit.device.transitions import Action, EndSearch, FindSession
-from dpsplit.flat_objects import FlatObject, declare_fields
 from dpsplit.protocol.datagrams import NO_EDGE_KEY, EdgeState
 
 # One lost datagram is no silence: at 15 frames/s, the next release's reply normally arrives within this time.

@@ -2,11 +2,11 @@
 
 import math
 
+from dpsplit.common.flat_objects import FlatObject, declare_fields
 from dpsplit.device.frames import Reason
 from dpsplit.device.link.pending_slot import PendingSlot
 from dpsplit.device.link.session_pair import SessionPair
 from dpsplit.device.transitions import Action
-from dpsplit.flat_objects import FlatObject, declare_fields
 from dpsplit.protocol.datagrams import DEADLINE_MS, Status
 
 # A reply must arrive this long after the capture. The rest of the deadline is for the delivery of the result.

@@ -2,7 +2,7 @@
 
 import math
 
-from dpsplit.flat_objects import FlatObject, declare_fields
+from dpsplit.common.flat_objects import FlatObject, declare_fields
 
 # A refusal costs the edge almost half as much as a frame, so each must hold the device back for long.
 _DECREASE_FACTOR = 0.5

@@ -4,9 +4,9 @@ import ctypes
 import math
 from typing import TYPE_CHECKING, Annotated
 
+from dpsplit.common.flat_objects import FlatObject, declare_fields
 from dpsplit.device.frames import Reason
 from dpsplit.device.transitions import DeliverResult
-from dpsplit.flat_objects import FlatObject, declare_fields
 from dpsplit.privacy.release import Release
 
 if TYPE_CHECKING:

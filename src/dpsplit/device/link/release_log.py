@@ -12,9 +12,9 @@ from typing import Annotated, Any
 import numpy as np
 from numpy.typing import NDArray
 
+from dpsplit.common.flat_objects import ArrayOf, FlatObject, declare_fields
 from dpsplit.configuration.privacy import MAX_FPS
 from dpsplit.device.link.pending_slot import PendingSlot
-from dpsplit.flat_objects import ArrayOf, FlatObject, declare_fields
 from dpsplit.protocol.budget_messages import MAX_GRANT_S
 from dpsplit.protocol.replay_messages import (
     MAX_CROSSING_RELEASE_COUNT,

@@ -7,6 +7,7 @@ A release carries an epoch to one session only, so no two edges count it. Every 
 import math
 import random
 
+from dpsplit.common.flat_objects import FlatObject, declare_fields
 from dpsplit.device.link.budget import Budget
 from dpsplit.device.link.edge_session import EdgeSession
 from dpsplit.device.link.edge_trial import Request, State, Trial
@@ -22,7 +23,6 @@ from dpsplit.device.transitions import (
     ReportStatement,
     SessionOpened,
 )
-from dpsplit.flat_objects import FlatObject, declare_fields
 from dpsplit.protocol.datagrams import (
     DEADLINE_MS,
     STANDBY_HEARTBEAT_INTERVAL_S,

@@ -13,6 +13,7 @@ import math
 import random
 from typing import Annotated, Any
 
+from dpsplit.common.flat_objects import FlatObject, declare_fields
 from dpsplit.detector.replies import get_activity
 from dpsplit.device import transitions
 from dpsplit.device.events import CostChosen, ReleaseCreated, ScoresObserved, StatusObserved
@@ -23,7 +24,6 @@ from dpsplit.device.link.pending_slot import PendingSlot
 from dpsplit.device.link.release_log import ReleaseLog
 from dpsplit.device.link.session_pair import SessionPair
 from dpsplit.device.transitions import DatagramReceived, SlotDue, TimerExpired
-from dpsplit.flat_objects import FlatObject, declare_fields
 from dpsplit.privacy.controller import NoiseController
 from dpsplit.privacy.layout import STATUS_INTERVAL
 from dpsplit.privacy.release import create_release

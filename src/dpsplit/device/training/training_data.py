@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.datasets.dataset import read_input_labels
+from dpsplit.detector.datasets.dataset import read_input_labels
 from dpsplit.detector.frames import Boxes, Letterbox, Pixels
 from dpsplit.detector.gradients import FrameLabels, FramePair, GradientFunction, TrainingSample, build_examples
 from dpsplit.detector.graphs import Graphs

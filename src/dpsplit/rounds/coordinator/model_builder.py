@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from dpsplit.common.errors import InvalidInputError
 from dpsplit.configuration.deployment import Configuration
-from dpsplit.datasets.dataset import load_dataset
+from dpsplit.detector.datasets.dataset import load_dataset
 from dpsplit.detector.frames import INPUT_SHAPE
 from dpsplit.detector.gradients import GradientFunction
 from dpsplit.detector.graphs import load_graphs

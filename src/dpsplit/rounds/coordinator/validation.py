@@ -7,8 +7,8 @@ from collections.abc import Callable
 import numpy as np
 from numpy.typing import NDArray
 
-from dpsplit.datasets.dataset import Dataset, map_box_classes
-from dpsplit.datasets.labelled_images import LabelledImage
+from dpsplit.detector.datasets.dataset import Dataset, map_box_classes
+from dpsplit.detector.datasets.labelled_images import LabelledImage
 from dpsplit.detector.gradients import FrameLabels, TrainingSample, build_examples
 from dpsplit.detector.network import Arrays, Network
 from dpsplit.detector.teacher import label_frames

@@ -10,8 +10,8 @@ from dpsplit.common.errors import InvalidInputError
 from dpsplit.device.source.rtsp.client import RtspClient
 from dpsplit.device.source.rtsp.messages import RtspError
 from dpsplit.device.source.source import PasswordRefusedError
-from dpsplit.pki.authority import Authority
 from dpsplit.protocol.identity import Role
+from dpsplit.trust.authority import Authority
 from tests.support.rtsp_camera import PASSWORD, MockCamera, format_response, interleave_packet
 
 SETUP_METHODS = ["OPTIONS", "DESCRIBE", "SETUP", "PLAY"]

@@ -1,0 +1,1 @@
+"""Programs beside a deployment: simulation, audits, approval, evaluation and pretraining."""
