@@ -30,5 +30,5 @@ microseconds) clears nearly every datagram. Requiring two words keeps zero paddi
 
 ## Limits
 
-The scan first saw only the frame's top left 64 x 2 pixels, in row order. [Bug 604](bug-604-canary-crops.md) added stripes throughout the
+The scan first saw only the frame's top left 64 x 2 pixels, in row order. [Bug 604](bugs/bug-604-canary-crops.md) added stripes throughout the
 frame, and removed the fast path. Features are covered by the comparison of payloads with clean values, not by the canary.

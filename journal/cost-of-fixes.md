@@ -26,4 +26,4 @@ The counts' stage (14 to 36% more) and the camera's memory are higher in the las
 
 The first two rows precede the changes to the tracker (bugs 222 to 225 and 845). A repeat on 4d1c588 gave no figure, because it was pinned to one core, on which the benchmark's parallel set-up exceeded its limit of 200 s.
 
-The larger costs are not CPU time: see [bug 862](bug-862-round-trip.md) and [bug 863](bug-863-slow-board-counts.md).
+The larger costs are not CPU time: see [bug 862](bugs/bug-862-round-trip.md) and [bug 863](bugs/bug-863-slow-board-counts.md).

@@ -58,7 +58,7 @@ scored on the first attack's four clips in 4,800 or 9,600 trials. Repeats differ
 
 - **More jitter and fewer releases gain almost nothing,** because a box that only some heads produce survives both.
 - **Noise that stays beats fresh noise.** The drift moves a side by about as much as the jitter does. It cost 0.013 on five cameras with many near people, where twice the jitter had cost
-  0.13 on seven others ([bug 316](bug-316-heads-identified.md)). Its process runs on fresh random numbers, so the camera's secret does not reveal it.
+  0.13 on seven others ([bug 316](bugs/bug-316-heads-identified.md)). Its process runs on fresh random numbers, so the camera's secret does not reveal it.
 - **The lower score ramp does not hide heads by itself,** since it also emits more weak duplicates. It stays because it pays for the rest: `door` had 0.71 without it and 0.74 with it.
 - **The first suppression made counts worse,** which the means of three runs had hidden. Large false boxes suppressed distant objects: the count error rose from 22% to 28% on `shopfront`, and from 3.7%
   to 6.7% on `motorway`. The last row removes that, and gives back a little of the gain.

@@ -51,7 +51,7 @@ No quiet machine was available. **S** is three shared Xeon cores, with a few hun
 | All at 1.6 times: 90% of the capacity on time, under 1% late | 400: about 4,100 frames/s served and 3,160 on time; 12.6% late | The workers served only about 400 frames/s each, of 16,000 and of 9,700 | Missed |
 | That overload: under 0.1 sessions per camera and minute, 99% within 3 s of its end | No session; 98, 100% | 0.007; 98% after 6 s | Met on S |
 | Half of the replies late: the same | | 1,200: **0.70** sessions; 96, 100%; 18% skipped, and 71% late | Recovery met, sessions missed |
-| 30% stall: others above 99% | [100% at loads of 40 to 59%, 96.8% at 70%](bug-1031-stalled-backlog.md) | 4,000: 56% before the fault | Met at moderate load |
+| 30% stall: others above 99% | [100% at loads of 40 to 59%, 96.8% at 70%](bugs/bug-1031-stalled-backlog.md) | 4,000: 56% before the fault | Met at moderate load |
 | A slow host sheds its load | 300, with 65 ms more delay: 100% from the 12th second | 1,500: 87% before the fault | Met on S |
 | The cellular trace: within 2 points | 240: 94.9% of 94.2% allowed | 1,200: 94.3% of 93.8% | Met |
 | An address changes: at most 0.5 s | 400: 2 frames | 1,000: 18 frames, with 2% skipped at other times | Met on S |

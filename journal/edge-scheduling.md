@@ -59,7 +59,7 @@ So an overload keeps about the whole capacity, but that capacity is no higher th
 ## Not built
 
 - **Earliest deadline first.** It would help only cameras in phase with very different round trips, and needs a sort per pass.
-- **Answering a timely release from a copy of the head's state.** [Bug 1031](bug-1031-stalled-backlog.md) fixed the third row in another way.
+- **Answering a timely release from a copy of the head's state.** [Bug 1031](bugs/bug-1031-stalled-backlog.md) fixed the third row in another way.
 
 ## Addresses
 

@@ -47,7 +47,7 @@ The same key can still revoke every other operator first. That locked the fleet'
 
 ## A revoked etcd member's peer port
 
-[Bug 405](bug-405-revoked-member-at-peer-port.md) has since closed it. At first, these options were only reasoned about. Removing the member from Raft does not stop its key from connecting under another
+[Bug 405](bugs/bug-405-revoked-member-at-peer-port.md) has since closed it. At first, these options were only reasoned about. Removing the member from Raft does not stop its key from connecting under another
 member's identifier. etcd's `--peer-crl-file` takes serial numbers, where the statement has key digests, and does not end open
 connections. Restarting the two honest members with a narrower trust file loses the quorum, and a restart needs all three disks. So the
 command and the manual name the firewall rule and the rotation.

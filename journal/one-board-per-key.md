@@ -17,7 +17,7 @@ account. That is about 1,140 writes/s at 40,000 cameras.
 - No two clocks are compared. The device counts from sending its request. Each accountant samples the store's revision once a
   second; an account whose revision the store had passed 92 s ago is expired. A board that was off overnight starts at once.
 - The cost: a board that loses power and boots within 92 s waits for the rest. So does one whose accountant has just started.
-  Leases have since grown to 20 minutes, and [bug 320](bug-320-lockout-after-power-loss.md) removed that wait.
+  Leases have since grown to 20 minutes, and [bug 320](bugs/bug-320-lockout-after-power-loss.md) removed that wait.
 
 **A wrong guess.** Writing on every reservation looked harmless. An existing test then hung: it reserved between each read and
 write of an operator's change. A device could always have done that to its own revocation, by raising its frame count. After a

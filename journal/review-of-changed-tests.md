@@ -18,7 +18,7 @@ A reviewer who wrote none of the changes read each removed or changed line of th
 | `RATE_LIMITED` in P5 | The same frames passed as `budget_unavailable`. They no longer excuse a wait. |
 | The other checks, the canary scan, the audit, benchmarks, CI | As strict or stricter. CI runs the slow tests. |
 | Adapted scripts | The same faults and verdicts, with two exceptions. That of 720 accepts a flagged row, whose count is still doubled. That of 124 adds a renewal, which etcd needs. |
-| The manual | No epsilon or checked condition is weaker. The shift of the ticks was, and a430120 removed it. [Bug 608](bug-608-manual-contradictions.md) narrowed several sentences to what other pages of 0.3 said; 840 releases became the 2,520 of the unchanged test. |
+| The manual | No epsilon or checked condition is weaker. The shift of the ticks was, and a430120 removed it. [Bug 608](bugs/bug-608-manual-contradictions.md) narrowed several sentences to what other pages of 0.3 said; 840 releases became the 2,520 of the unchanged test. |
 | Expected failures | Each is strict, and accepts only its own assertion. The open part of 606 has none. |
 | Tests without `assert` | Each new one waits for a condition or checks an exit status. |
 | Machine paths and private names | None found. |
@@ -67,6 +67,6 @@ A third reviewer, who wrote none of the changes, read each changed line of the t
 | Other new tests | Most were run against the code before their fixes, or against one of eight mutations. Those that still passed are controls, or guard against a side effect of a fix. The etcd test of 976 was only read. |
 | New expected failures of 126, 607, 815, 816, 930 | Each accepts only its own assertion. |
 | Flakiness | 29 cases with real time or processes passed, or failed as expected, three times each on two oversubscribed cores. |
-| D2 and the manual's `latency_ms` | They now state that RTSP cameras violate it. The checked condition is unchanged, and [bug 930](bug-930-rtsp-frame-waits-for-next.md) is open. |
-| The script of crossings after a restart | **Weaker; restored.** After one failure, it had been changed to accept repeated events. It passed three times in its strict form, but the code showed that a clean stop could repeat events ([bug 972](bug-972-clean-stop-repeats-crossings.md)). |
+| D2 and the manual's `latency_ms` | They now state that RTSP cameras violate it. The checked condition is unchanged, and [bug 930](bugs/bug-930-rtsp-frame-waits-for-next.md) is open. |
+| The script of crossings after a restart | **Weaker; restored.** After one failure, it had been changed to accept repeated events. It passed three times in its strict form, but the code showed that a clean stop could repeat events ([bug 972](bugs/bug-972-clean-stop-repeats-crossings.md)). |
 | The scripts of a second turn, of revoked keys at the broker, and of a round during a rotation | **They could pass without their triggers; corrected.** The first two then passed. The third was not run again, but its last log shows the trigger. |

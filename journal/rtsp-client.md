@@ -2,7 +2,7 @@
 
 ## Problem
 
-FFmpeg's RTSP client passes H.264 and H.265 through a parser that ends a frame at the start of the next one. At 15 frames/s that took 67 of the 111 ms that a frame spent on the board ([bug 930](bug-930-rtsp-frame-waits-for-next.md)). The limit is the frame's transfer time plus its decoding.
+FFmpeg's RTSP client passes H.264 and H.265 through a parser that ends a frame at the start of the next one. At 15 frames/s that took 67 of the 111 ms that a frame spent on the board ([bug 930](bugs/bug-930-rtsp-frame-waits-for-next.md)). The limit is the frame's transfer time plus its decoding.
 
 Seven of 38 mock cameras, each built from a public fault report, also failed: three kinds of bad timestamps, parameter sets with the previous timestamp, a declared but unused reordering, dropped packets, and a refused transport.
 

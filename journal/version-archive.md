@@ -2,7 +2,7 @@
 
 ## Problem
 
-A default round adds a manifest of 72 kB and a delta of 42 kB, so five years are 30 GB, against etcd's quota of 8 GiB. Rounds stopped after 14 months ([bug 123](bug-123-manifest-growth.md)). Every acknowledged version must stay.
+A default round adds a manifest of 72 kB and a delta of 42 kB, so five years are 30 GB, against etcd's quota of 8 GiB. Rounds stopped after 14 months ([bug 123](bugs/bug-123-manifest-growth.md)). Every acknowledged version must stay.
 
 ## Options
 

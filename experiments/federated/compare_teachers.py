@@ -1,4 +1,4 @@
-"""Ten rounds in synthetic fog with each source of labels, under the same noise (journal/bug-518-*)."""
+"""Ten rounds in synthetic fog with each source of labels, under the same noise (journal/bugs/bug-518-*)."""
 
 import types
 

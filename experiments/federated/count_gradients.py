@@ -1,4 +1,4 @@
-"""A round whose last coordinate counts its nonzero updates, with the production mechanism (journal/bug-518-*).
+"""A round whose last coordinate counts its nonzero updates, with the production mechanism (journal/bugs/bug-518-*).
 
 The round aborts if the count is three deviations below 200, so that about 0.1% of the valid rounds of 200 abort.
 """

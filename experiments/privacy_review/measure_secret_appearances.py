@@ -1,4 +1,4 @@
-"""The approver's measurement of faces on 300 secret appearances, for several models (journal/bug-513-*)."""
+"""The approver's measurement of faces on 300 secret appearances, for several models (journal/bugs/bug-513-*)."""
 
 from pathlib import Path
 

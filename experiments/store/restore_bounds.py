@@ -1,7 +1,7 @@
 """Three tighter bounds for a restore, each against a device whose disk is lost with the store.
 
-It runs the product's ledger, device budget and restore on a simulated clock. journal/bug-128-restore-overcharges.md
-has the results.
+It runs the product's ledger, device budget and restore on a simulated clock.
+journal/bugs/bug-128-restore-overcharges.md has the results.
 """
 
 import secrets

@@ -1,4 +1,4 @@
-"""Coefficients that were trained to reveal one synthetic face (journal/bug-513-leaking-coefficients.md)."""
+"""Coefficients that were trained to reveal one synthetic face (journal/bugs/bug-513-leaking-coefficients.md)."""
 
 from pathlib import Path
 

@@ -9,7 +9,7 @@ from dpsplit.counts.tracking.compilation import Array, Record
 # 0.0024, decoys alone give one such frame in 2e8.
 _MIN_FLAGGED_MISS_COUNT, _WINDOW_RADIUS = 4, 4
 # A flagged frame is in a gap if any window that contains it has this many. The head follows objects through fewer
-# (journal/bug-863-slow-board-counts.md).
+# (journal/bugs/bug-863-slow-board-counts.md).
 _MIN_GAP_MISS_COUNT = 6
 # Dropout thins out the cells of a long gap, so a wider window that ends at the frame also counts.
 _MIN_WIDE_MISS_COUNT, _WIDE_RADIUS = 16, 12

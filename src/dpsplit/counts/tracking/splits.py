@@ -1,6 +1,6 @@
 """The split rule: a person's track that loses its cells to a new track beside it shares its crossings with that one.
 
-journal/bug-224-pause-on-a-line.md has the measurements.
+journal/bugs/bug-224-pause-on-a-line.md has the measurements.
 """
 
 import math

@@ -58,7 +58,7 @@ _SETTLING_S, _TRACKS_PER_OBJECT, _INITIAL_STILL_SHARE, _LATER_STILL_SHARE = 12.0
 _AMBIGUOUS_VARIANCE = 0.12  # of a track's position, relative to its size
 _MIN_AMBIGUOUS_CLASS_SHARE = 1 / 3
 # Counts are flagged while people overlap another box for this share of their travel, in extents, and until it has
-# fallen to the second share. The prior is travel without overlap (journal/bug-222-unflagged-counts.md).
+# fallen to the second share. The prior is travel without overlap (journal/bugs/bug-222-unflagged-counts.md).
 _FLAGGED_OVERLAP_SHARE, _CLEARED_OVERLAP_SHARE = 0.27, 0.2
 _MIN_OVERLAP, _PRIOR_TRAVEL, _TRAVEL_TIME_CONSTANT_S = 0.3, 10.0, 60.0
 # Standing tracks below this score lack cells. With many of them, tracks move from one parked car to the next,

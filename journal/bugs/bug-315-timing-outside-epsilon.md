@@ -24,7 +24,7 @@ The rest stays open.
 | A caller's times | Keep the ticks | A caller of one image a minute would pay for 900 releases per image. |
 | The digest of a file | Keep it on the device | A lost disk would release the file again (bug 314). |
 
-The leak of 0.01 to 0.02 bit/s in [device-timing.md](device-timing.md) needs runs of 30 minutes, which were not repeated.
+The leak of 0.01 to 0.02 bit/s in [device-timing.md](../device-timing.md) needs runs of 30 minutes, which were not repeated.
 
 ## Test
 

@@ -35,7 +35,7 @@ An unlimited skip cost a board that needs 90 ms per frame 7% of its releases.
 
 - The camera's process chooses one of ten shifts from the last 2 s of frames, and puts a status cell into three releases that have no status. The link reads the mechanism's output, and shifts the ticks. Edges ignore those cells, so no format changes. The un-noised shift for sources below 3 frames/s is removed.
 - A live frame is detected first, and then takes the earliest tick that it can still reach. Before, the longest recent detection decided, so one stall cost later frames their ticks.
-- `LIVE_LEAD_S` fell from 40 to 30 ms. Without a network delay, the median latencies were 42 to 48 ms, of which 15 are the release's offset and about 2 the edge. The link had discarded replies that were on time, and the simulator had given each frame the longest wait of the old design. The simulator's wait fell with it, and [a review](review-of-changed-tests.md#second-review) restored its 40 ms. The table's simulation ran with 30 ms after the fix, so its two figures are not comparable.
+- `LIVE_LEAD_S` fell from 40 to 30 ms. Without a network delay, the median latencies were 42 to 48 ms, of which 15 are the release's offset and about 2 the edge. The link had discarded replies that were on time, and the simulator had given each frame the longest wait of the old design. The simulator's wait fell with it, and [a review](../review-of-changed-tests.md#second-review) restored its 40 ms. The table's simulation ran with 30 ms after the fix, so its two figures are not comparable.
 
 | Offloaded, one run each on a busy host | Before | After |
 | --- | --- | --- |

@@ -9,4 +9,4 @@
 
 ## Open: no link process
 
-This was read, and not built. `run_link` starts a new interpreter and builds its own `Runtime`, so it would have neither the simulated network and clock nor the recorder. A device's history has one writer, and its order is evidence. With `Pacing`, a frame can take a later tick, whereas the checker joins captures, releases and results by one index, and B2 reads that index as time ([simulator-overload.md](simulator-overload.md#the-shipped-ticker)). So it needs a second history per device and new joins in the checker. The expected failure is `test_full_device_has_a_link_process`.
+This was read, and not built. `run_link` starts a new interpreter and builds its own `Runtime`, so it would have neither the simulated network and clock nor the recorder. A device's history has one writer, and its order is evidence. With `Pacing`, a frame can take a later tick, whereas the checker joins captures, releases and results by one index, and B2 reads that index as time ([simulator-overload.md](../simulator-overload.md#the-shipped-ticker)). So it needs a second history per device and new joins in the checker. The expected failure is `test_full_device_has_a_link_process`.

@@ -6,7 +6,7 @@ A reading of the brief against the manual found it. The brief has a board run th
 
 ## Cause
 
-It is the design. Releases 0.1 and 0.2 sent noised early features, at an epsilon of over 2,000 per frame. [decoy-release.md](decoy-release.md) has those attempts, and why the split moved. [early-split.md](early-split.md) has a third one.
+It is the design. Releases 0.1 and 0.2 sent noised early features, at an epsilon of over 2,000 per frame. [decoy-release.md](../decoy-release.md) has those attempts, and why the split moved. [early-split.md](../early-split.md) has a third one.
 
 ## Fix
 

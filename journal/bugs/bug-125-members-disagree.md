@@ -1,6 +1,6 @@
 # Bug 125: etcd members that disagree were never detected
 
-**Found by** a reading of the journal: [one such run](independent-promise-check-0.3.md#members-that-disagree) lost charges.
+**Found by** a reading of the journal: [one such run](../independent-promise-check-0.3.md#members-that-disagree) lost charges.
 
 **Cause.** Nothing compared the members' content.
 

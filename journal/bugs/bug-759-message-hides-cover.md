@@ -10,7 +10,7 @@ The letters' tiles passed the threshold of detail.
 
 ## Fix
 
-A picture also counts as covered if it is uniform outside two adjacent rows of tiles, and does not change. Fog and night have gradients, and any movement ends the state. None of 59 sample photographs of OpenCV and none of 60 synthetic streets met the rule, unchanged or darkened. The real cameras of [view-states.md](view-states.md) were not run again. A black night with one row of lights can now be `covered` while nothing moves.
+A picture also counts as covered if it is uniform outside two adjacent rows of tiles, and does not change. Fog and night have gradients, and any movement ends the state. None of 59 sample photographs of OpenCV and none of 60 synthetic streets met the rule, unchanged or darkened. The real cameras of [view-states.md](../view-states.md) were not run again. A black night with one row of lights can now be `covered` while nothing moves.
 
 A message that blinked or jumped still hid a cover. A change now counts as movement only if two consecutive checks each show a picture that differs from both the previous one and the one before the latest change. None of 45 real clips is covered. Darkened to 25% and 8%, 4 and 9 of them are covered at times, as before, but for 2.2% and 5.7% of all time instead of 1.7% and 4.4%.
 

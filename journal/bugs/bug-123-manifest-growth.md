@@ -18,4 +18,4 @@ Above the quota, no accountant could write, so the rounds' history would have st
 
 No fix is left to try within this store. An archive of old manifests outside etcd would be a new replicated service.
 
-**Fixed** later by [the members' archives](version-archive.md).
+**Fixed** later by [the members' archives](../version-archive.md).
