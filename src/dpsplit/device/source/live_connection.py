@@ -25,6 +25,7 @@ from dpsplit.device.source.rtsp.access_units import Stamp
 from dpsplit.device.source.rtsp.client import InvalidUrlError, OtherCodecError, RtspClient
 from dpsplit.device.source.rtsp.decoder import DecodedFrame, UnitDecoder
 from dpsplit.device.source.rtsp.messages import RtspError
+from dpsplit.device.source.rtsp.nal_units import H264
 from dpsplit.device.source.source import PasswordRefusedError, VideoProperties, VideoSource, check_frame_size
 from dpsplit.device.source.time_axis import TimeAxis
 from dpsplit.device.source.video_schedule import STALL_TIMEOUT_S
@@ -118,7 +119,7 @@ class _RtspConnection(LiveConnection):
 
     def _decode_packets(self) -> Iterator[tuple[Stamp, list[DecodedFrame]]]:
         self._client.on_sender_report = self.on_sender_report
-        decoder = UnitDecoder(self._client.track.codec)
+        decoder = UnitDecoder(H264)
         unit = None
         has_frame = False
         warn_at_s = 0.0

@@ -1,5 +1,6 @@
 import contextlib
 import itertools
+import socket
 import ssl
 import time
 import traceback
@@ -62,6 +63,53 @@ def test_server_chooses_the_channel_and_has_no_options():
         ]
         camera.stream = b"".join(interleave_packet(packet, 4) for packet in packets)
         assert count_units(camera.url) == 40
+
+
+def test_server_sends_the_second_of_two_described_formats():
+    with MockCamera() as camera:
+        camera.description = camera.description.replace("AVP 96\r\n", "AVP 97 96\r\na=rtpmap:97 H265/90000\r\n")
+        assert count_units(camera.url) == 40
+
+
+def test_server_assigns_the_session_before_setup():
+    def answer(method, url, headers):
+        if method == "OPTIONS":
+            return format_response(200, "Session: 7")
+        if headers.get("Session") != "7":
+            return format_response(454)
+        return format_response(200, "Transport: RTP/AVP/TCP;interleaved=0-1") if method == "SETUP" else None
+
+    with MockCamera(answer) as camera:
+        assert count_units(camera.url) == 40
+
+
+def test_base_url_with_a_space_is_escaped():
+    def answer(method, url, headers):
+        header = f"Content-Base: {camera.address} side/"
+        return format_response(200, header, body=camera.description) if method == "DESCRIBE" else None
+
+    with MockCamera(answer) as camera:
+        assert count_units(camera.url) == 40
+    assert camera.requests[2][1] == f"{camera.address}%20side/video"
+
+
+def test_host_name_that_equals_the_scheme(monkeypatch):
+    create_connection = socket.create_connection
+    with MockCamera() as camera:
+        port = int(camera.address.split(":")[2].removesuffix("/street"))
+        monkeypatch.setattr(socket, "create_connection", lambda *_: create_connection(("127.0.0.1", port)))
+        assert count_units("rtsp://rtsp/street") == 40
+    assert camera.requests[1][1] == "rtsp://rtsp/street"
+
+
+def test_forbidden_session_after_an_accepted_password_is_no_refused_password():
+    def answer(method, url, headers):
+        if "Authorization" not in headers:
+            return build_challenge(1)
+        return format_response(403) if method == "SETUP" else None
+
+    with MockCamera(answer) as camera, pytest.raises(RtspError, match=r"403 .* one more session"):
+        count_units(camera.url)
 
 
 def test_server_that_closes_the_connection_after_a_challenge():

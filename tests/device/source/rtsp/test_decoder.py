@@ -13,7 +13,7 @@ B_FRAMES = "bframes=2:b-adapt=0"
 
 def decode_groups(codec, groups, parameter_sets=(), *, is_reordered=False):
     """Return the decoder, and the frames that each picture's packets give."""
-    depacketizer = Depacketizer(codec, 96, list(parameter_sets))
+    depacketizer = Depacketizer({96: codec}, list(parameter_sets))
     decoder = UnitDecoder(codec)
     decoder.is_reordered = is_reordered
     return decoder, [

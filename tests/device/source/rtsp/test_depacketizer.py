@@ -14,7 +14,7 @@ PERIOD_S = 1 / 15
 
 def depacketize_groups(groups, codec=H264, **options):
     """Return the units that each picture's packets complete."""
-    depacketizer = Depacketizer(codec, 96, [], **options)
+    depacketizer = Depacketizer({96: codec}, [], **options)
     return [
         [unit for packet in group for unit in depacketizer.add_packet(packet, index * PERIOD_S)]
         for index, group in enumerate(groups)
@@ -74,13 +74,14 @@ def test_lost_packets_give_no_partial_picture_and_no_unmarked_loss(codec, marker
 
 
 @pytest.mark.parametrize("codec", [H264, H265])
-def test_aggregation_packets(codec):
+@pytest.mark.parametrize("described_codec", [H264, H265])
+def test_aggregation_packets(codec, described_codec):
     pictures = encode_pictures(codec, "slices=2")
     header = b"\x78" if codec is H264 else b"\x60\x01"
     joined = [
         (number, [header + b"".join(len(each).to_bytes(2) + each for each in units)]) for number, units in pictures
     ]
-    check_prompt_pictures(packetize_pictures(codec, joined, size_bytes=60_000), pictures, codec)
+    check_prompt_pictures(packetize_pictures(codec, joined, size_bytes=60_000), pictures, described_codec)
 
 
 @pytest.mark.parametrize(("prefix_size_bytes", "size_bytes"), [(0, 60_000), (4, 200)])
@@ -172,8 +173,9 @@ def test_announced_source_displaces_a_stale_session():
     assert sum(map(len, results)) == len(groups)
 
 
-def test_h265_that_is_described_as_h264():
-    check_prompt_pictures(packetize_pictures(H265, encode_pictures(H265)), encode_pictures(H265), H264)
+@pytest.mark.parametrize(("codec", "described_codec"), [(H265, H264), (H264, H265)])
+def test_description_that_names_the_other_codec(codec, described_codec):
+    check_prompt_pictures(packetize_pictures(codec, encode_pictures(codec)), encode_pictures(codec), described_codec)
 
 
 @pytest.mark.parametrize(

@@ -29,7 +29,7 @@ def test_other_tracks_and_formats_are_skipped():
         "m=audio 0 RTP/AVP 8\nc=XX\nm=application/tp-link 0 RTP/AVP smart/1/90000\nm=video 0 RTP/AVP 26\n"
         "m=video 0 RTP/AVP 97 98\na=rtpmap:97 rtx/90000\na=rtpmap:98 h265/0\na=fmtp:98\n"
     )
-    assert find_video_track(description, URL, "")[:4] == (H265, 98, 90_000, [])
+    assert find_video_track(description, URL, "")[:3] == ({98: H265}, 90_000, [])
 
 
 @pytest.mark.parametrize("lines", ["m=video 0 RTP/AVP 26\n", VIDEO + "a=fmtp:96 packetization-mode=2\n", ""])
@@ -39,7 +39,7 @@ def test_other_codecs_have_no_track(lines):
 
 def test_parameter_sets_with_start_codes_bad_padding_or_on_another_track():
     description = f"{VIDEO}m=audio 0 RTP/AVP 8\na=fmtp:96 sprop-parameter-sets=AAAAAWdCAAAAAWjO,A,aM48gA;\n"
-    assert find_video_track(description, URL, "")[:4] == (H264, 96, 90_000, [b"gB", b"h\xce", b"h\xce<\x80"])
+    assert find_video_track(description, URL, "")[:3] == ({96: H264}, 90_000, [b"gB", b"h\xce", b"h\xce<\x80"])
 
 
 @pytest.mark.parametrize(

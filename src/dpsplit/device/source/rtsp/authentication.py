@@ -18,14 +18,14 @@ class Authenticator:
         self._password = password
         self._challenge: dict[str, str] = {}
         self._nonce_count = 0
-        self._is_password_accepted = False
+        self.is_password_accepted = False
 
     @property
     def has_credentials(self) -> bool:
         return bool(self._user or self._password)
 
     def record_success(self) -> None:
-        self._is_password_accepted = bool(self._challenge)
+        self.is_password_accepted = bool(self._challenge)
 
     def accept_challenge(self, headers: list[str]) -> bool:
         """Take the WWW-Authenticate headers of a 401 response, and return whether to repeat its request."""
@@ -33,11 +33,11 @@ class Authenticator:
         challenge = min(challenges, key=_rank_challenge, default=None)
         if challenge is None or not self.has_credentials:
             return False
-        is_stale = self._is_password_accepted or challenge.get("stale", "").lower() == "true"
+        is_stale = self.is_password_accepted or challenge.get("stale", "").lower() == "true"
         may_repeat = not self._challenge or (is_stale and challenge.get("nonce") != self._challenge.get("nonce"))
         self._challenge = challenge
         self._nonce_count = 0
-        self._is_password_accepted = False
+        self.is_password_accepted = False
         return may_repeat
 
     def build_header(self, method: str, url: str) -> str:

@@ -132,7 +132,7 @@ class RtspClient:
             self._credentials = (user, urllib.parse.unquote_to_bytes(parts.password or "").decode("latin-1"))
         self._authenticator = Authenticator(*self._credentials)
         self._scheme = parts.scheme
-        path = url.partition(parts.netloc)[2]
+        path = url.partition(f"//{parts.netloc}")[2]
         self._url = f"{parts.scheme}://{parts.netloc.rpartition('@')[2]}{path}"
         self._url = urllib.parse.quote(self._url, safe=string.punctuation)
 
@@ -173,7 +173,6 @@ class RtspClient:
     def _set_up_track(self) -> None:
         track = self.track
         response = self._call_method("SETUP", track.setup_url, {"Transport": "RTP/AVP/TCP;unicast;interleaved=0-1"})
-        self._session = response.get_header("session").partition(";")[0].strip()
         transport = response.get_header("transport")
         is_udp = re.search("(?i)port=|multicast|UDP", transport) and not re.search("(?i)TCP|interleaved", transport)
         if response.status == _UNSUPPORTED_TRANSPORT_STATUS or is_udp:
@@ -183,7 +182,7 @@ class RtspClient:
         channel = min(parse_number(r"interleaved *= *(\d+)", transport) or 0, 254)
         self._parser.channels = (channel, channel + 1)
         ssrc = parse_number(r"ssrc *= *(?:0x)?([0-9a-f]+)", transport, 16)
-        self._depacketizer = Depacketizer(track.codec, track.payload_type, track.parameter_sets, ssrc)
+        self._depacketizer = Depacketizer(track.codecs, track.parameter_sets, ssrc)
         timeout_s = parse_number(r"timeout *= *(\d+)", response.get_header("session")) or _DEFAULT_SESSION_TIMEOUT_S
         self._keep_alive_interval_s = min(timeout_s / _KEEP_ALIVES_PER_TIMEOUT, _MAX_KEEP_ALIVE_INTERVAL_S)
 
@@ -192,11 +191,15 @@ class RtspClient:
             response = self._exchange_messages(method, url, headers or {})
             if not self._needs_repetition(response):
                 break
-        if response.status == 401 or (response.status == 403 and method != "OPTIONS"):
+        # With an accepted password, status 403 has another cause, such as the camera's limit of sessions.
+        is_forbidden = response.status == 403 and method != "OPTIONS" and not self._authenticator.is_password_accepted
+        if response.status == 401 or is_forbidden:
             advice = "" if self._authenticator.has_credentials else ", and the URL has no USER:PASSWORD@"
             raise PasswordRefusedError(_describe_status(method, response) + advice)
         if response.status // 100 == 3 and response.get_header("location"):
             raise _RedirectError(response.get_header("location"))
+        if response.status // 100 == 2 and method != "PLAY":  # some servers assign a session before SETUP
+            self._session = response.get_header("session").partition(";")[0].strip() or self._session
         return response
 
     def _exchange_messages(self, method: str, url: str, headers: dict[str, str]) -> Message:
@@ -205,7 +208,7 @@ class RtspClient:
             while isinstance(item := self._receive_item(), InterleavedPacket):
                 self._early_packets.append(item)
         except (ConnectionError, ssl.SSLEOFError):
-            if self._session or not self._has_response:
+            if method == "PLAY" or not self._has_response:
                 raise
             self._connect_socket()  # a server may close the connection after a response, as after a challenge
             return self._exchange_messages(method, url, headers)
@@ -215,7 +218,8 @@ class RtspClient:
     def _needs_repetition(self, response: Message) -> bool:
         if response.status == 401:
             return self._authenticator.accept_challenge(response.list_headers("www-authenticate"))
-        self._authenticator.record_success()
+        if response.status != 403:
+            self._authenticator.record_success()
         return False
 
     # Playing
@@ -252,14 +256,17 @@ class RtspClient:
     # The connection
 
     def _send_request(self, method: str, url: str, headers: dict[str, str] | None = None) -> None:
+        """The headers have the order of LIVE555's, on which some servers depend."""
         self._request_count += 1
+        url = url.replace(" ", "%20")  # a server may state its base URL with spaces
         all_headers = {
             "CSeq": str(self._request_count),
-            "User-Agent": "dpsplit",
             "Authorization": self._authenticator.build_header(method, url),
+            "User-Agent": "dpsplit",
+            **(headers or {}),
             "Session": self._session,
         }
-        self._send_message(f"{method} {url} RTSP/1.0", all_headers | (headers or {}))
+        self._send_message(f"{method} {url} RTSP/1.0", all_headers)
 
     def _send_message(self, start_line: str, headers: dict[str, str]) -> None:
         lines = [start_line, *(f"{name}: {value}" for name, value in headers.items() if value)]

@@ -11,13 +11,12 @@ from typing import NamedTuple
 
 from dpsplit.device.source.rtsp.access_units import MAX_UNIT_BYTES, AccessUnit, AccessUnitBuilder, Stamp
 from dpsplit.device.source.rtsp.messages import RtspError
-from dpsplit.device.source.rtsp.nal_units import H265, Codec, split_nal_units
+from dpsplit.device.source.rtsp.nal_units import H264, H265, Codec, split_nal_units
 
 _HEADER_STRUCT = struct.Struct(">BBHII")
 _SOURCE_TIMEOUT_S = 0.5  # of silence, after which the packets of another SSRC continue the stream
 _MAX_HELD_PACKET_COUNT = 256  # of another SSRC
 _RECENT_PACKET_COUNT = 32  # among which a duplicate is recognised
-_H265_VPS_PREFIX = b"\x40\x01\x0c"  # no NAL unit of H.264 begins with it
 _FRAGMENT_START_BIT = 0x80
 _FRAGMENT_END_BIT = 0x40
 
@@ -68,12 +67,17 @@ class SourceFilter:
 
 
 class Depacketizer:
-    """For RFC 6184 in non-interleaved mode, and RFC 7798 without decoding order numbers."""
+    """For RFC 6184 in non-interleaved mode, and RFC 7798 without decoding order numbers.
 
-    def __init__(self, codec: Codec, payload_type: int, parameter_sets: list[bytes], ssrc: int | None = None) -> None:
-        self._payload_type = payload_type
+    `codecs` has the described payload types. The first packet of one of them selects it.
+    """
+
+    def __init__(self, codecs: dict[int, Codec], parameter_sets: list[bytes], ssrc: int | None = None) -> None:
+        self._codecs = codecs
+        self._parameter_sets = parameter_sets
+        self._payload_type: int | None = None
         self._filter = SourceFilter(ssrc)
-        self._builder = AccessUnitBuilder(codec, parameter_sets)
+        self._builder = AccessUnitBuilder(H264, [])
         self._recent_packets = collections.deque[RtpPacket](maxlen=_RECENT_PACKET_COUNT)
         self._sequence_number: int | None = None
         self._timestamp: int | None = None  # without wrapping
@@ -85,6 +89,9 @@ class Depacketizer:
         packet = parse_rtp_packet(content, arrived_at_s)
         if not packet:
             return []
+        if self._payload_type is None and packet.payload_type in self._codecs:
+            self._payload_type = packet.payload_type
+            self._builder = AccessUnitBuilder(self._codecs[packet.payload_type], self._parameter_sets)
         if packet.payload_type == self._payload_type:
             for selected_packet in self._filter.select_packets(packet):
                 self._add_video_packet(selected_packet)
@@ -119,8 +126,9 @@ class Depacketizer:
             self._builder.end_packet(has_marker=packet.has_marker)
 
     def _add_payload(self, payload: bytes, stamp: Stamp) -> None:
-        if self._builder.codec is not H265 and payload.startswith(_H265_VPS_PREFIX):  # the SDP names the wrong codec
-            self._builder = AccessUnitBuilder(H265, [])
+        other_codec = H264 if self._builder.codec is H265 else H265
+        if other_codec.signature.match(payload):  # the SDP names the wrong codec
+            self._builder = AccessUnitBuilder(other_codec, self._parameter_sets)
             self._fragments.clear()
         codec = self._builder.codec
         payload_type = codec.get_type(payload)

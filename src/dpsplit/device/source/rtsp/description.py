@@ -10,13 +10,12 @@ from dpsplit.device.source.rtsp.messages import parse_number
 from dpsplit.device.source.rtsp.nal_units import H264, H265, Codec, split_nal_units
 
 _DEFAULT_CLOCK_RATE_HZ = 90_000
-_CODECS = {"H264": H264, "H265": H265, "HEVC": H265}
+_FORMAT_PATTERN = re.compile(r"(?i)a=rtpmap: ?(\d{1,3}) +(H\.?26[45]|HEVC)\b(\S*)")
 _TIME_PATTERN = r"(\d{1,10}(?::\d\d?){0,2}(?:\.\d{0,20})?)"
 
 
 class VideoTrack(NamedTuple):
-    codec: Codec
-    payload_type: int
+    codecs: dict[int, Codec]  # by payload type; the server chooses among them
     clock_rate_hz: int
     parameter_sets: list[bytes]
     setup_url: str
@@ -35,17 +34,16 @@ def find_video_track(description: str, request_url: str, content_base: str) -> V
             continue
         if re.search(r"(?i)packetization-mode=2|sprop-max-don-diff=[1-9]", section):
             continue
-        for payload_type, name, clock_rate in re.findall(r"a=rtpmap: ?(\d{1,3}) +([\w.]+)(\S*)", section):
-            if codec := _CODECS.get(name.upper().replace(".", "")):
-                return VideoTrack(
-                    codec,
-                    int(payload_type),
-                    parse_number(r"^/(\d+)", clock_rate) or _DEFAULT_CLOCK_RATE_HZ,
-                    _find_parameter_sets(section) or _find_parameter_sets(description),  # may be on another track
-                    _join_control(session_url, _find_control(section)),
-                    session_url,
-                    _find_duration_s(section) or _find_duration_s(session),
-                )
+        formats = _FORMAT_PATTERN.findall(section)
+        if formats:
+            return VideoTrack(
+                {int(payload_type): H264 if name.endswith("4") else H265 for payload_type, name, _ in formats},
+                parse_number(r"^/(\d+)", formats[0][2]) or _DEFAULT_CLOCK_RATE_HZ,
+                _find_parameter_sets(section) or _find_parameter_sets(description),  # may be on another track
+                _join_control(session_url, _find_control(section)),
+                session_url,
+                _find_duration_s(section) or _find_duration_s(session),
+            )
     return None
 
 

@@ -1,5 +1,6 @@
 """The NAL unit types of H.264 (Table 7-1) and H.265 (Table 7-1), and their RTP payloads (RFC 6184 and 7798)."""
 
+import re
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -19,6 +20,8 @@ class Codec(NamedTuple):
     sei_type: int  # of an SEI that precedes its picture
     aggregation_type: int
     fragment_type: int
+    # Matches a payload that begins with the first parameter set, alone or aggregated, and none of the other codec.
+    signature: re.Pattern[bytes]
 
     def get_type(self, unit: bytes) -> int:
         return (unit[0] & self.type_mask) >> self.type_shift
@@ -49,6 +52,7 @@ H264 = Codec(
     sei_type=6,
     aggregation_type=24,
     fragment_type=28,
+    signature=re.compile(rb"(?s)(?:[\x18\x38\x58\x78]..)?[\x27\x47\x67][\x42\x4d\x58\x64]"),  # an SPS and its profile
 )
 H265 = Codec(
     name="hevc",
@@ -62,6 +66,7 @@ H265 = Codec(
     sei_type=39,
     aggregation_type=48,
     fragment_type=49,
+    signature=re.compile(rb"(?s)(?:\x60\x01..)?\x40\x01\x0c"),  # a VPS
 )
 
 
