@@ -35,6 +35,7 @@ def replace_times(first, second):
     [
         (CLEAN, {}),
         (gzip.compress(CLEAN.encode()), {"name": "it's [1].csv.gz"}),
+        (gzip.compress(CLEAN.replace("25\n", "25\r\n  \n", 1).encode()), {"name": "joined.csv.gz"}),
         (replace_times("2026-01-31 14:00:05.750+01:00", "2026-01-31 09:30:35 -0330"), {"time_zone": BERLIN}),
         (replace_times("1769864405", "1769864435250"), {}),
         (replace_times("1/31/2026 2:00:05 PM", "31-Jan-26 14:00:35"), {"time_zone": BERLIN, "date_order": "mdy"}),
@@ -45,7 +46,7 @@ def replace_times(first, second):
             {"time_zone": BERLIN, "columns": {"vehicle": "fahrzeug"}},
         ),
     ],
-    ids=["clean", "gzip", "offsets", "unix", "names", "spreadsheet"],
+    ids=["clean", "gzip", "joined", "offsets", "unix", "names", "spreadsheet"],
 )
 def test_each_form_reads_like_the_clean_file(tmp_path, content, options):
     summary = import_text(tmp_path, content, **options)
@@ -65,6 +66,7 @@ def test_each_form_reads_like_the_clean_file(tmp_path, content, options):
         (CLEAN.replace("2026", "2036"), {}, "in the future"),
         (CLEAN.replace("51.501", "51501000"), {}, "latitude must be decimal degrees"),
         (CLEAN.replace("51.501", "51,501"), {}, "Line: 3"),
+        (CLEAN.replace("\n007", '\n"007', 1), {}, "unterminated quote"),
         (CLEAN.replace("vehicle", "Fahrzeug"), {}, "--column vehicle=Fahrzeug"),
         (CLEAN.encode("utf-16"), {}, "UTF-8"),
         (gzip.compress(CLEAN.encode())[:-12], {"name": "positions.csv.gz"}, "end-of-stream"),

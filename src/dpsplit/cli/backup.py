@@ -42,7 +42,7 @@ def create_backup(
         ),
     ] = None,
 ) -> Result:
-    """Write a consistent backup of the accounts, models, lines and counts to a file."""
+    """Write a consistent backup of the accounts, models, lines, counts and this machine's vehicle positions."""
     from dpsplit.administration.recovery.backup_file import write_backup
     from dpsplit.transport.rpc_client import retry_unavailable
 
@@ -59,8 +59,10 @@ def create_backup(
             "key_count": header.key_count,
             "started_at_s": header.started_at_s,
             "earlier_files": earlier_names,
+            "position_day_count": len(header.position_days),
         },
         f"{path}: {header.key_count:,} keys, {size_bytes:,} bytes"
+        + f", with vehicle positions of {len(header.position_days):,} days" * bool(header.position_days)
         + f"; a restore also needs {', '.join(earlier_names)}" * bool(earlier_names),
         note=problem and f"error: {path} holds the store, but its counts are incomplete: {problem}",
         has_failed=bool(problem),

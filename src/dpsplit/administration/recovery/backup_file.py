@@ -1,7 +1,7 @@
 """A backup: a ZIP archive with pages of the store and of the counts, and a header with their SHA-256 digests.
 
-A backup with a base leaves out what earlier files of its directory hold: the unchanged hours of counts, and the
-weights and manifests of old versions.
+A backup with a base leaves out what earlier files of its directory hold: the unchanged hours of counts and
+days of vehicle positions, and the weights and manifests of old versions.
 """
 
 import contextlib
@@ -21,6 +21,7 @@ from dpsplit.counts.feed.camera_setups import CAMERA_PREFIX
 from dpsplit.counts.feed.hourly.files import check_content
 from dpsplit.counts.maintenance.backup import merge_count_pages, read_count_pages
 from dpsplit.counts.maintenance.hourly_files import merge_hourly_files, read_hourly_files
+from dpsplit.counts.queries.positions import day_files
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.control_room_messages import TOKEN_PREFIX
 from dpsplit.protocol.count_messages import Coverage, HourPage
@@ -57,6 +58,7 @@ _HEADER_NAME = "header.json"
 _STORE_DIRECTORY = "pages"
 _COUNTS_DIRECTORY = "counts"
 _HOURLY_DIRECTORY = "hourly"
+_POSITIONS_DIRECTORY = "positions"
 _MAX_MEMBER_BYTES = 2**23
 _MAX_HEADER_BYTES = 2**27
 _OPEN_HOUR_COUNT = 2  # the last hours of a base can change while their coverage stays
@@ -74,6 +76,12 @@ class _Versioned(msgspec.Struct, frozen=True):
 class _SavedHour(msgspec.Struct, frozen=True, array_like=True):
     coverage_digest: str
     file_name: str  # of the backup that has its pages; "" for the header's own
+
+
+class _SavedDay(msgspec.Struct, frozen=True, array_like=True):
+    sha256: str
+    size_bytes: int
+    file_name: str  # of the backup that has its positions; "" for the header's own
 
 
 class VersionFile(msgspec.Struct, frozen=True):
@@ -99,13 +107,14 @@ class BackupHeader(_Versioned, frozen=True):
     saved_hours: dict[str, dict[int, _SavedHour]] = {}  # by partition and hour
     earlier_files: dict[str, str] = {}  # the `counts_sha256` of each other file that this header names
     hourly_files: dict[str, str] = {}  # by file of hourly sums: the backup that has it; "" for the header's own
+    position_days: dict[int, _SavedDay] = {}
     latest_version: int = 0  # committed before any page was read
     restore_version: int = 0  # the store's `RestoreMarker.min_version`
     version_files: list[VersionFile] = []  # in ascending order
 
     @property
     def has_counts(self) -> bool:
-        return bool(self.count_page_count or self.earlier_files or self.hourly_files)
+        return bool(self.count_page_count or self.earlier_files or self.hourly_files or self.position_days)
 
 
 async def write_backup(
@@ -176,7 +185,15 @@ def _read_base(runtime: Runtime, base_path: Path, path: Path) -> BackupHeader:
         check_content(item.name, item.content)
     hourly_files = {name: source or base_path.name for name, source in header.hourly_files.items()}
     hourly_files = {name: source for name, source in hourly_files.items() if source in files}
-    return msgspec.structs.replace(header, saved_hours=saved_hours, earlier_files=files, hourly_files=hourly_files)
+    position_days = {}
+    for day, saved_day in header.position_days.items():
+        if not saved_day.file_name:
+            _read_positions(base_path, day, saved_day)
+        if (source := saved_day.file_name or base_path.name) in files:
+            position_days[day] = msgspec.structs.replace(saved_day, file_name=source)
+    return msgspec.structs.replace(
+        header, saved_hours=saved_hours, earlier_files=files, hourly_files=hourly_files, position_days=position_days
+    )
 
 
 def _list_version_files(base_path: Path, base: BackupHeader) -> list[VersionFile]:
@@ -261,8 +278,9 @@ async def _write_counts(
         except DpsplitError as error:
             problems = problems or [str(error)]
             hourly_files = (base.hourly_files if base else {}) | hourly_files
+    position_days = _write_positions(runtime, archive, base.position_days if base else {}, problems)
     file_names = {item.file_name for hours in saved_hours.values() for item in hours.values()}
-    file_names.update(hourly_files.values())
+    file_names.update(hourly_files.values(), (item.file_name for item in position_days.values()))
     return msgspec.structs.replace(
         header,
         count_page_count=page_count,
@@ -270,6 +288,7 @@ async def _write_counts(
         counts_problem="; ".join(problems) or None,
         saved_hours=saved_hours,
         hourly_files=hourly_files,
+        position_days=position_days,
         earlier_files={name: item for name, item in base.earlier_files.items() if name in file_names} if base else {},
     )
 
@@ -293,6 +312,47 @@ def _read_hourly_files(path: Path, names: Iterable[str]) -> Iterator[HourlyConte
     with _open_archive(path) as archive:
         for name in names:
             yield HourlyContent(name, _read_member(archive, f"{_HOURLY_DIRECTORY}/{name}", MAX_HOURLY_FILE_BYTES))
+
+
+def _write_positions(
+    runtime: Runtime, archive: zipfile.ZipFile, base_days: dict[int, _SavedDay], problems: list[str]
+) -> dict[int, _SavedDay]:
+    """Add this machine's days that differ from `base_days`. One that is unreadable keeps the base's positions."""
+    directory = day_files.get_directory(runtime.configuration)
+    saved_days = {}
+    for day in day_files.list_days(directory):
+        if day in base_days:
+            saved_days[day] = base_days[day]
+        try:
+            content = day_files.read_verified_content(directory, day)
+        except (OSError, DpsplitError) as error:
+            problems.append(str(error))
+            continue
+        digest = hashlib.sha256(content).hexdigest()
+        if day not in base_days or base_days[day].sha256 != digest:
+            archive.writestr(f"{_POSITIONS_DIRECTORY}/{day}.npz", content)
+            saved_days[day] = _SavedDay(digest, len(content), "")
+    return saved_days
+
+
+def _read_positions(path: Path, day: int, saved_day: _SavedDay) -> bytes:
+    with _open_archive(path) as archive:
+        content = _read_member(archive, f"{_POSITIONS_DIRECTORY}/{day}.npz", saved_day.size_bytes + 1)
+    if hashlib.sha256(content).hexdigest() != saved_day.sha256:
+        raise InvalidInputError(f"{path}: the positions of day {day} do not have the digest {saved_day.sha256}")
+    return content
+
+
+def _restore_positions(runtime: Runtime, path: Path, header: BackupHeader, problems: list[str]) -> None:
+    directory = day_files.get_directory(runtime.configuration)
+    for day, saved_day in header.position_days.items():
+        file_path = path.parent / (saved_day.file_name or path.name)
+        try:
+            tracks = day_files.decode_tracks(_read_positions(file_path, day, saved_day), file_path)
+        except InvalidInputError as error:
+            problems.append(str(error))
+        else:
+            day_files.restore_tracks(directory, day, tracks)
 
 
 def _compute_coverage_digest(coverage: list[Coverage]) -> str:
@@ -369,7 +429,10 @@ def read_pages(path: Path, indexes: Iterable[int]) -> Iterator[dict[str, bytes]]
 
 
 async def restore_counts(runtime: Runtime, path: Path) -> str:
-    """Merge the backup's counts into the feed services, and return their names. No count is lowered or doubled."""
+    """Merge the backup's counts into the feed services, and return their names. No count is lowered or doubled.
+
+    The vehicles' positions are merged into this machine's.
+    """
     header = read_header(path)
     if header.deployment_id != runtime.credentials.trust.deployment_id:
         raise InvalidInputError(f"{path} is a backup of another deployment")
@@ -393,6 +456,7 @@ async def restore_counts(runtime: Runtime, path: Path) -> str:
             for content in _read_contents(file_path, _COUNTS_DIRECTORY, range(page_count)):
                 yield decode_message(content, HourPage)
 
+    _restore_positions(runtime, path, header, problems)
     for file_path in page_counts:  # first, so that no service derives these hours again
         source = "" if file_path == path else file_path.name
         hourly_names = [name for name, item in header.hourly_files.items() if item == source]
@@ -402,7 +466,9 @@ async def restore_counts(runtime: Runtime, path: Path) -> str:
             problems.append(str(error))
     names = await merge_count_pages(runtime, read_hour_pages)
     if problems:
-        raise DpsplitError(f"the other counts of {path} are merged, but not those of: {'; '.join(problems)}")
+        raise DpsplitError(
+            f"the other counts of {path} are merged, but not those of: {'; '.join(dict.fromkeys(problems))}"
+        )
     return names
 
 

@@ -114,7 +114,7 @@ def import_positions(paths: Sequence[Path], file_format: FileFormat, directory: 
     ):
         for path in paths:
             try:
-                _add_file(database, path, file_format.columns)
+                _add_file(database, path, file_format.columns, staging_directory)
             except (OSError, EOFError, zlib.error, csv.Error, InvalidInputError) as error:
                 raise InvalidInputError(f"{path}: {error}") from error
         try:
@@ -156,9 +156,29 @@ def _open_database(directory: Path) -> Iterator[duckdb.DuckDBPyConnection]:
         raise OSError(f"{directory}: {error}") from error
 
 
-def _add_file(database: duckdb.DuckDBPyConnection, path: Path, chosen_names: Mapping[str, str]) -> None:
+def _add_file(
+    database: duckdb.DuckDBPyConnection, path: Path, chosen_names: Mapping[str, str], staging_directory: Path
+) -> None:
+    """DuckDB's strict mode refuses mixed line ends and lines of spaces, so such a file is read from a clean copy.
+
+    Its lenient mode would drop every row after an unclosed quote without an error.
+    """
     if not path.is_file():
         raise InvalidInputError("expected a regular file")
+    with contextlib.suppress(duckdb.InvalidInputException):
+        return _insert_rows(database, path, chosen_names)
+    copy_path = staging_directory / "copy.csv"
+    open_file = gzip.open if path.suffix == ".gz" else open
+    with open_file(path, "rt", encoding="latin-1") as file, copy_path.open("w", encoding="latin-1") as copy:
+        copy.writelines(line if line.strip(" \t\n") else "\n" for line in file)
+    try:
+        _insert_rows(database, copy_path, chosen_names)
+    except duckdb.InvalidInputException as error:
+        problem = str(error).removeprefix("Invalid Input Error: ").split("Possible ")[0]
+        raise InvalidInputError(" ".join(problem.split())[:400]) from error
+
+
+def _insert_rows(database: duckdb.DuckDBPyConnection, path: Path, chosen_names: Mapping[str, str]) -> None:
     with gzip.open(path) if path.suffix == ".gz" else path.open("rb") as file:
         text = file.read(_HEADER_SEARCH_BYTES).decode("utf-8-sig", errors="replace")
     header = find_header(text, lambda _, cells: len(_find_columns(cells, chosen_names)) >= len(COLUMN_NAMES))
@@ -172,22 +192,16 @@ def _add_file(database: duckdb.DuckDBPyConnection, path: Path, chosen_names: Map
     if "date" in cells:
         time = f"CASE WHEN strpos({time}, ':') IN (2, 3) THEN {cells['date']} || ' ' || {time} ELSE {time} END"
     columns = ", ".join(f"c{index}: 'VARCHAR'" for index in range(len(header.cells)))
-    try:
-        database.execute(f"""
-            CREATE OR REPLACE VIEW cells AS SELECT {cells["vehicle"]} AS vehicle, {time} AS time,
-                {cells["latitude"]} AS latitude_text, {cells["longitude"]} AS longitude_text
-            FROM read_csv({quote_text(glob.escape(str(path.absolute())))}, auto_detect = false, header = false,
-                skip = {header.row_number}, delim = {quote_text(header.delimiter)}, quote = '"', escape = '"',
-                columns = {{{columns}}}, hive_partitioning = false,
-                compression = '{"gzip" if path.suffix == ".gz" else "none"}')
-        """)
-        latitude_name = header.cells[_find_columns(header.cells, chosen_names)["latitude"]]
-        database.execute(_ADD_ROWS, {"header_cell": latitude_name.strip()})
-    except duckdb.InvalidInputException as error:
-        problem = str(error).removeprefix("Invalid Input Error: ").split("Possible ")[0]
-        if "invalid state" in problem:
-            problem = "its lines end in both CRLF and LF, as those of joined files can; import each file as it is"
-        raise InvalidInputError(" ".join(problem.split())[:400]) from error
+    database.execute(f"""
+        CREATE OR REPLACE VIEW cells AS SELECT {cells["vehicle"]} AS vehicle, {time} AS time,
+            {cells["latitude"]} AS latitude_text, {cells["longitude"]} AS longitude_text
+        FROM read_csv({quote_text(glob.escape(str(path.absolute())))}, auto_detect = false, header = false,
+            skip = {header.row_number}, delim = {quote_text(header.delimiter)}, quote = '"', escape = '"',
+            columns = {{{columns}}}, hive_partitioning = false,
+            compression = '{"gzip" if path.suffix == ".gz" else "none"}')
+    """)
+    latitude_name = header.cells[_find_columns(header.cells, chosen_names)["latitude"]]
+    database.execute(_ADD_ROWS, {"header_cell": latitude_name.strip()})
 
 
 def _find_columns(cells: Sequence[str], chosen_names: Mapping[str, str]) -> dict[str, int]:

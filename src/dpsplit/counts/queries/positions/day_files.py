@@ -1,5 +1,7 @@
 """The imported positions: one NumPy archive for each UTC day, whose CRC-32 reveals damage."""
 
+import contextlib
+import io
 import zipfile
 from pathlib import Path
 
@@ -7,43 +9,77 @@ import numpy as np
 from numpy.typing import NDArray
 
 from dpsplit.common.errors import DpsplitError
-from dpsplit.common.files import inherit_directory_owner, lock_directory, open_file_atomically
+from dpsplit.common.files import create_service_directory, inherit_directory_owner, lock_directory, open_file_atomically
 from dpsplit.configuration.deployment import Configuration
 
 DAY_S = 86400
 STEPS_PER_DEGREE = 1_000_000
 FIX_DTYPE = np.dtype([("second", "<i4"), ("latitude", "<i4"), ("longitude", "<i4")])
 _FORMAT_VERSION = 1
+_FILE_PATTERN = "[0-9][0-9][0-9][0-9]-[0-9][0-9]-[0-9][0-9].npz"
 
 Tracks = dict[str, NDArray[np.void]]  # by vehicle: its fixes, in the order of their distinct seconds of the day
+
+
+class _DamagedFileError(DpsplitError):
+    pass
 
 
 def get_directory(configuration: Configuration) -> Path:
     return configuration.data_directory / "positions"
 
 
+def list_days(directory: Path) -> list[int]:
+    return sorted(int(np.datetime64(path.stem, "D").astype(int)) for path in directory.glob(_FILE_PATTERN))
+
+
 def read_tracks(directory: Path, day: int) -> Tracks:
     path = _get_path(directory, day)
     try:
-        with np.load(path) as archive:
+        return decode_tracks(path.read_bytes(), path)
+    except FileNotFoundError:
+        return {}
+
+
+def read_verified_content(directory: Path, day: int) -> bytes:
+    path = _get_path(directory, day)
+    content = path.read_bytes()
+    decode_tracks(content, path)
+    return content
+
+
+def decode_tracks(content: bytes, path: Path) -> Tracks:
+    """`path` names the source of `content` in errors."""
+    try:
+        with np.load(io.BytesIO(content)) as archive:
             if archive["format_version"] != _FORMAT_VERSION:
                 raise DpsplitError(f"{path} is of a later release")
             return dict(zip(archive["vehicles"].tolist(), np.split(archive["fixes"], archive["ends"]), strict=False))
-    except FileNotFoundError:
-        return {}
-    except (OSError, ValueError, KeyError, EOFError, NotImplementedError, zipfile.BadZipFile) as error:
-        raise DpsplitError(f"{path} cannot be read: {error}; if it is damaged, delete it and import again") from error
+    except (OSError, ValueError, KeyError, EOFError, RuntimeError, zipfile.BadZipFile) as error:
+        step = "run `dpsplit feed restore FILE`, or delete it and import again"
+        raise _DamagedFileError(f"{path} is damaged: {error}; {step}") from error
 
 
 def add_tracks(directory: Path, day: int, new_tracks: Tracks) -> None:
     """A new fix replaces a stored one of its vehicle and second. The caller holds the directory's lock."""
-    tracks = read_tracks(directory, day)
-    for vehicle, fixes in new_tracks.items():
-        if vehicle in tracks:
-            fixes = np.concatenate([fixes, tracks[vehicle]])
-            fixes = fixes[np.unique(fixes["second"], return_index=True)[1]]
-        tracks[vehicle] = fixes
-    _write_tracks(directory, day, tracks)
+    _write_tracks(directory, day, _merge_tracks(read_tracks(directory, day), new_tracks))
+
+
+def restore_tracks(directory: Path, day: int, saved_tracks: Tracks) -> None:
+    """Add a backup's fixes. A stored fix stays, since it can be a later correction. A damaged file is replaced."""
+    create_service_directory(directory)
+    with lock_directory(directory, "an import"):
+        with contextlib.suppress(_DamagedFileError):
+            saved_tracks = _merge_tracks(saved_tracks, read_tracks(directory, day))
+        _write_tracks(directory, day, saved_tracks)
+
+
+def _merge_tracks(earlier_tracks: Tracks, later_tracks: Tracks) -> Tracks:
+    tracks = earlier_tracks | later_tracks
+    for vehicle in earlier_tracks.keys() & later_tracks.keys():
+        fixes = np.concatenate([later_tracks[vehicle], earlier_tracks[vehicle]])
+        tracks[vehicle] = fixes[np.unique(fixes["second"], return_index=True)[1]]
+    return tracks
 
 
 def delete_positions(directory: Path, start_s: int, end_s: int) -> int:
