@@ -35,3 +35,28 @@ A device never imports Matplotlib with fontTools (75 MB), gRPC (18 MB), Jinja or
 disk and no memory. An extra for them would save about a quarter of the 415 MB. The rest is what a device needs: FFmpeg's
 libraries (62 MB), ONNX Runtime (64 MB) and NumPy (71 MB). Extras can only add to a plain installation, and a plain
 installation has to run the demo, with its report. A quarter of the disk space does not justify a second distribution.
+
+## Details that left the manual
+
+These describe commit 9908dcd4.
+
+### Estimates for ARM (boards.md)
+
+These are the millions of ARM64 instructions per frame of that stream, counted under QEMU with a Cortex-A53's instruction set:
+
+| Work | Large network | Small network | Frame without the network |
+| --- | --- | --- | --- |
+| The network | 128 | 24 | 0 |
+| Other pixel work, up to the cells and the result's boxes | 8.3 | 3.8 | 2.9 |
+
+The small network's count is that of another architecture with the same number of multiplications. On x86, their times are within 5%.
+
+The next table is an **estimate** for one core, and may be wrong by a factor of two. A network's time follows from the int8 rate in ncnn's published benchmark of
+MobileNet. The rest follows from the instructions above, an assumed 3 million for the stream and the link, and an assumed instruction rate.
+
+| Core | Int8 GMAC/s | Assumed instructions/ns | Large, ms per frame | Small, ms per frame | At 15 frames/s it carries |
+| --- | --- | --- | --- | --- | --- |
+| Cortex-A53 (Raspberry Pi 3) | 3.1 | 0.7 | 150 | 36 | The small network, with little of the deadline left for a long round trip |
+| Cortex-A55 (RK3568) | 7.6 | 1.4 | 63 | 16 | The small network |
+| Cortex-A72 (Raspberry Pi 4) | 6.7 | 1.5 | 69 | 17 | The small network |
+| Cortex-A76 (Raspberry Pi 5) | 39 | 4.3 | 14 | 4 | The large network, or several cameras with the small one |

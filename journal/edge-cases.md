@@ -103,3 +103,28 @@ The full fleet took 41, of which 7 in control processes, against a goal of 30. W
 | Fill a worker to a half instead of a third | About 1.5 microseconds for each worker saved. But a host that slows by half would then overload, and the cores are idle anyway. |
 | Longer batches | They would cut the same fixed cost, and spend the deadline. |
 | The control process | Its profile is flat. Counts take 46%, as Python objects for each camera and second; HTTP takes about 25%, and the simulator's canary scan 8%. Rows of arrays from the worker to the report would save up to 3 microseconds, and are the next step. |
+
+## Details that left the manual
+
+These describe commit 9908dcd4.
+
+### Measurements (failures.md)
+
+`python benchmarks/link_faults.py SCENARIO` runs a load scenario with real servers and precomputed devices. Each row is one run on a shared machine, with round trips of 30 to 80 ms: three or four Xeon cores up to 1,100 cameras, and 10 to 22 EPYC cores above. Percentages are of the whole fleet's frames.
+
+| Scenario | Cameras; edges | On time in the first seconds | Also |
+| --- | --- | --- | --- |
+| `edge_loss` | 400; 3 | 96, 100% | A camera loses at most 2 frames, and other districts none. |
+| `hot_district`, at 3.4 times the worker's capacity | 900; 3 | 65, 42, 78, 98.8, 100% | The edge keeps 68% of its capacity in use. |
+| `overload`, with 15% of a core for each worker | 1,100; 2 | 89, 99.9, 100% after its end | 0.04 sessions open per camera and minute. During it, 2% of the releases get no timely answer or refusal. |
+| `slow_host` | 600; 3 | 100% from the ninth second | The edge loses all its cameras, which open one session each. |
+
+`python benchmarks/link_policy.py` runs the devices' and edges' own logic on a virtual clock, against modelled workers, by default 24. It covers loads that one machine cannot generate.
+
+| Fault | On time in the first seconds | Also |
+| --- | --- | --- |
+| A district has three times its edge's capacity | 33, 65, 98, 100% of that district | The edge keeps 80% of its capacity in use. |
+| All edges get 1.6 times their capacity | 68, 98.8, 100% after its end | No session opens. |
+| A host's network passes 60% of its datagrams | 100% of that district from the eighth second | |
+| A quarter of 160 edges die | 96, 100% | Every camera has a standby after 4.6 s. |
+| All of 40 edges restart within 20 s | 99% from the 15th second | A camera makes 3.4 handshakes. |

@@ -57,3 +57,18 @@ We expected the second to win, since it measures the present queue.
 - **A reply "busy, retry in N s".** It would replace chance by a schedule, and keep more cameras at home: 30% of them start elsewhere in the cold start above, and return later. But the server is fully used without it, and a forged one must do no harm, which needs a review.
 - **Refusing guests at an edge above its capacity,** when few edges have restarted. A refused camera keeps searching, and an accepted one stops.
 - **A faster search in a large deployment.** One working edge of 256 within 10 s needs 26 probes a second from each camera, which is 10 million datagrams a second from 400,000 while everything is down. Bug 1210 records the miss.
+
+## Details that left the manual
+
+These describe commit 9908dcd4.
+
+### Finding an edge (failures.md)
+
+A device without a usable session probes the offered edge, its home, and then the others in a random order. A probe is one datagram that leaves no state, and an overloaded edge still answers it. The device asks only an edge that has answered for a session, and only one at a time. After an outage it prefers its home, if that answers too.
+
+| Limit | Value |
+| --- | --- |
+| Probes | 10 a second for the first 12 after a failure, and then 4 a second |
+| Time to find the only working edge | A quarter of a second for each edge of the deployment, plus up to 3 s. That is within L5's 10 s up to 24 edges. A larger deployment meets it while about a fifth of its edges work. |
+| Timeout of a handshake | 5 s, and up to 11 s after earlier timeouts |
+| Calls to the accountants for unpublished edges, while no edge answers | One in 2 s times the number of edges |
