@@ -13,6 +13,39 @@ counts from a camera, and four pages each had a table of failures. The target wa
 
 Stripping the spaces from tables would have removed 2,500 "words" and helped no reader. The two proofs keep every step.
 
+## The second pass, for 0.4.0
+
+The README had grown to 2,228 words, two thirds of them known issues, and `docs/` to 50,721 in 30 pages. Each fixed bug had added a sentence where it fitted, so a procedure's steps stood among its exceptions. Speed figures were in ten pages. The targets were 900 and 30,000 words.
+
+| Change | Why | Words by `wc -w` |
+| --- | --- | --- |
+| The known issues have a page, grouped by who meets them, with an action for each. | The README's table gave no action, and mixed a planner's issues with a store's. | README: 2,228 to 724. The new page has 1,700. |
+| A page keeps what a user does, sees or must allow for. Timeouts, state machines and the reasons for them went to the journal. | Nobody acts on a standby's points or a probe's rate. | `failures.md`: 2,784 to 959. `trust.md`: 1,868 to 800. `storage.md`: 2,367 to 1,150. |
+| Speed figures stand in `performance.md`. | An update had to find them in ten pages. | 1,162 to 1,500 |
+| RTSP joined `cameras.md`, several cameras `boards.md`, and data sets `training.md`. | Each pair cited the other at every step. | 7,218 to 3,200 |
+| The promises, the guarantee and the two proofs are unchanged. | Their exceptions are their content. | 5,740 |
+
+`docs/` ended at 34,500 words, or 30,100 without table punctuation, so the target is missed. The next 4,000 words would have been the tables of attacks and of accuracy, which are the evidence for the README's claims, or the scenario keys, which no `--help` lists.
+
+A script compared the old pages with the new ones by word triples, and appended each passage that was not covered to the file of its decision, under "Details that left the manual". Another listed every name in code spans of 2e39289c's manual that the new one lacks. What remains on that list is the names of deleted features, moved source files, and the options and inputs of measurements that moved. A third checked each documented `dpsplit` command and option against the parser. `tests/test_documentation.py` keeps the links, and the known issues' numbers, in step.
+
+### The tutorial's round trip
+
+`tc netem` needs root and a kernel module, which the test machine lacked. A second machine would have doubled the steps. `benchmarks/delayed_link.py` reuses the latency benchmark's relay, and the tutorial's test runs it.
+
+One scripted run from a fresh clone, on two cores of a machine with a load average of 100, with PETS over RTSP and an imported line:
+
+| Step | Seconds |
+| --- | --- |
+| Clone and `pip install`, from a nearby package cache | 67 |
+| `init` and `up`, with a cold Numba cache | 78 |
+| From the relay's start to the first offloaded result | 19 |
+| Waiting, `devices` and `counts` | 33 |
+
+99.7% and, 30 s later, 99.2% of the frames were on time, behind 94 ms. A file as the source had 100%. No newcomer has been timed.
+
+The same footage as a file after the stream gave `repeated_frame`, as documented, but also the alert `late_frames` with the cause `board`: an edge cannot tell a repeated frame from a missed slot. The on-call page now names that cause.
+
 ## Measurements that left the manual
 
 etcd 3.5.16, once, with all members on 14 busy AMD EPYC cores: under `benchmarks/store_sizing.py` (40,000 accounts, 1,143

@@ -3,13 +3,28 @@
 import contextlib
 import json
 import os
+import subprocess
+import sys
 import time
+from pathlib import Path
 
 from dpsplit.scenes.clips import SceneSettings, render_clip
 from tests.support.command import run_command, run_init_command, start_command, wait_for_text
 from tests.support.video import RtspServer, run_ffmpeg, write_video
 
 LINES = [{"name": f"line {x}", "points": [[x, 1], [x, 0]]} for x in (0.3, 0.5, 0.7)]
+ROUND_TRIP_MS = 90
+
+
+@contextlib.contextmanager
+def run_delayed_link(fleet):
+    command = [sys.executable, "-m", "benchmarks.delayed_link", fleet, "--round-trip-ms", str(ROUND_TRIP_MS)]
+    with subprocess.Popen(command, cwd=Path(__file__).parents[1], stdout=subprocess.PIPE) as relay:
+        try:
+            assert b"delayed.toml" in relay.stdout.readline()
+            yield
+        finally:
+            relay.terminate()
 
 
 @contextlib.contextmanager
@@ -25,7 +40,11 @@ def run_tutorial(directory, *enrollment_options):
         run_command("enroll", "local", "gate-1", *enrollment_options, cwd=fleet)
         run_command("lines", "import", directory / "lines.json", cwd=fleet)
         environment = os.environ | {"DPSPLIT_SOURCE": camera.url}
-        with start_command("serve", "device", log_path=directory / "device.log", cwd=fleet, env=environment):
+        arguments = ("serve", "device", "--config", "delayed.toml")
+        with (
+            run_delayed_link(fleet),
+            start_command(*arguments, log_path=directory / "device.log", cwd=fleet, env=environment),
+        ):
             yield fleet
 
 
@@ -48,7 +67,12 @@ def read_device(fleet):
 def test_an_rtsp_camera_is_counted(tmp_path):
     with run_tutorial(tmp_path) as fleet:
         rows = wait_for_count_row(fleet, lambda row: row["count"] and row["observed_s"])
+        deadline_s = time.monotonic() + 120
         device = read_device(fleet)
+        while device["round_trip_ms"] is None:
+            assert time.monotonic() < deadline_s, device
+            device = read_device(fleet)
+    assert device["round_trip_ms"] > 0.8 * ROUND_TRIP_MS  # a lower bound, so load cannot violate it
     assert device["edge"] == "edge-0" and device["last_release_at_s"]
     assert rows[0]["count"] is None and rows[0]["missing_s"] == 60
 
