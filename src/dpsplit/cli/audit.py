@@ -66,6 +66,8 @@ def _print_timing(report: dict[str, Any]) -> None:
         "has_real_time",
         "camera_count",
         "is_in_phase",
+        "cuts_link",
+        "segment_count",
         "bits_per_s",
         "min_detectable_bits_per_s",
     )

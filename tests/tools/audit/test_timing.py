@@ -21,6 +21,14 @@ def test_empty_slots_after_the_last_frame_hold_no_information():
 
 
 @pytest.mark.cluster
+def test_device_replays_the_outages_and_their_headers_do_not_leak():
+    case = TimingCase("live", has_output=False, is_training=False, cuts_link=True)
+    (row,) = run_timing_audit(TimingSettings(model=load_packaged_model(), duration_s=50), [case])["cases"]
+    assert row["segment_count"] > 0 and row["replayed_release_count"] > 0
+    assert [row["bits_per_s_by_feature"][name] for name in ("replayed_cost", "replayed_size_bytes")] == [0, 0]
+
+
+@pytest.mark.cluster
 def test_control_leaks_and_the_headers_of_a_real_camera_do_not():
     cases = [TimingCase(source, has_output=True, is_training=False) for source in ("control", "live")]
     report = run_timing_audit(TimingSettings(model=load_packaged_model(), duration_s=70), cases)

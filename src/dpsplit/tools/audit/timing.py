@@ -36,7 +36,7 @@ from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.protocol.identity import Role
 from dpsplit.scenes.clips import SceneSettings, render_clip
 from dpsplit.tools.audit.timing_cameras import DEVICE_ID, SecretCamera, SlotRecord, SourceKind, run_camera
-from dpsplit.tools.audit.timing_server import Observation, TimingServer
+from dpsplit.tools.audit.timing_server import TimingServer
 from dpsplit.trust.authority import AUTHORITY_DIRECTORY_NAME, Authority
 
 FPS = 15
@@ -52,6 +52,13 @@ FEATURE_NAMES = (
     "close_time_s",
     "later_close_time_s",
     "is_missed",
+    "upload_delay_s",
+    "upload_size_bytes",
+    "replayed_interval_s",
+    "replayed_timestamp_interval_ms",
+    "replayed_cost",
+    "replayed_size_bytes",
+    "replayed_is_sent",
 )
 # A release may show the bit of an earlier frame, or of a later one, since a recording is read and encoded ahead.
 _FRAME_OFFSETS = range(-3, 23)
@@ -73,6 +80,7 @@ class TimingCase(NamedTuple):
     has_real_time: bool = True  # the device asks for that priority
     camera_count: int = 1  # all show the same secret, and the server times the first
     is_in_phase: bool = False  # their frames arrive together, and not evenly spread over a period
+    cuts_link: bool = False  # the server causes dead zones, and times their replay
 
 
 CASES = (
@@ -87,6 +95,9 @@ CASES = (
     TimingCase("live", has_output=True, is_training=True, has_real_time=False),
     TimingCase("file", has_output=True, is_training=True, has_real_time=False),
     TimingCase("api", has_output=True, is_training=True, has_real_time=False),
+    TimingCase("control", has_output=True, is_training=False, cuts_link=True),
+    TimingCase("live", has_output=True, is_training=False, cuts_link=True),
+    TimingCase("live", has_output=True, is_training=False, has_real_time=False, cuts_link=True),
     TimingCase("live", has_output=True, is_training=False, camera_count=8),
     TimingCase("live", has_output=True, is_training=False, has_real_time=False, camera_count=8),
     TimingCase("live", has_output=True, is_training=False, camera_count=8, is_in_phase=True),
@@ -233,8 +244,9 @@ def _serve_case(
             cores if case.camera_count > 1 else cores[-1:],
             0 if case.is_in_phase else 1 / FPS / case.camera_count,
         )
-        server = TimingServer(configuration, model, device_id=DEVICE_ID, runs_rounds=case.is_training)
-
+        server = TimingServer(
+            configuration, model, device_id=DEVICE_ID, runs_rounds=case.is_training, cuts_link=case.cuts_link
+        )
         environment = dict(os.environ) | ({} if case.has_real_time else {REAL_TIME_VARIABLE: "0"})
 
         async def observe_camera() -> dict[int, SlotRecord]:
@@ -243,24 +255,29 @@ def _serve_case(
 
         records = asyncio.run(observe_camera())
     counts = {"box_counts": box_counts, "upload_count": server.upload_count, "hedge_count": server.hedge_count}
+    counts |= {"segment_count": server.segment_count, "replayed_release_count": len(server.replayed_releases)}
     with prioritize_results() as is_granted:
         case = case._replace(has_real_time=case.has_real_time and is_granted and case.source != "control")
-    return case._asdict() | counts | _score_observations(server.observations, records, secret_bits)
+    return case._asdict() | counts | _score_observations(server, records, secret_bits)
 
 
 def _score_observations(
-    observations: dict[int, Observation], records: dict[int, SlotRecord], secret_bits: Sequence[int]
+    server: TimingServer, records: dict[int, SlotRecord], secret_bits: Sequence[int]
 ) -> dict[str, Any]:
+    observations = server.observations
     if len(observations) < _MIN_RELEASE_COUNT:
         raise DpsplitError(f"the server received {len(observations)} releases; it needs {_MIN_RELEASE_COUNT}")
     rows, frame_numbers, next_frame_number = [], [], 0
-    for sequence, observation in sorted(observations.items()):
+    for sequence in sorted(observations.keys() | server.replayed_releases.keys()):
         record = records.get(sequence, SlotRecord(next_frame_number, is_missed=True))
         next_frame_number = record.frame_number + (sequence in records)
-        rows.append(vars(observation) | {"is_missed": record.is_missed})
+        row: dict[str, Any] = {"is_missed": record.is_missed}
+        for measurements in (observations, server.replayed_releases):
+            row |= vars(measurements[sequence]) if sequence in measurements else {}
+        rows.append(row)
         frame_numbers.append(record.frame_number)
-    duration_s = rows[-1]["arrived_at_s"] - rows[0]["arrived_at_s"]
-    features = {name: np.array([row[name] for row in rows], np.float64) for name in FEATURE_NAMES}
+    duration_s = observations[max(observations)].arrived_at_s - observations[min(observations)].arrived_at_s
+    features = {name: np.array([row.get(name) for row in rows], np.float64) for name in FEATURE_NAMES}
     rates = {
         name: measure_information(values, np.array(frame_numbers), secret_bits) / duration_s
         for name, values in features.items()

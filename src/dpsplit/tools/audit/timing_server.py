@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import functools
 import itertools
+import math
 import random
 import secrets
 import select
@@ -22,7 +23,7 @@ from dpsplit.configuration.endpoints import LOOPBACK_HOST, EdgeEndpoint
 from dpsplit.detector.model import Model
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
-from dpsplit.protocol import budget_messages, datagrams, messages, round_messages
+from dpsplit.protocol import budget_messages, datagrams, messages, replay_messages, round_messages
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.protocol.signatures import Signed, Signer
@@ -40,6 +41,10 @@ _TIMESPEC_STRUCT = struct.Struct("@ll")
 _MAX_CLOSE_TIME_S = 0.05
 _HOLD_TIMEOUT_S = 1.0
 _LOSS_INTERVAL, _LOSS_COUNT = 100, 3  # in releases
+# The link is cut twice, from each of these sequences on. With two segments, a device's uploads need never pause.
+_OUTAGE_SEQUENCES = (45, 240)
+_OUTAGE_DURATION_S = 4.0
+_MAX_PERMIT_LEAD_S = 0.045  # before the next release; a live camera detects its frame in that time
 
 
 @dataclasses.dataclass
@@ -58,6 +63,19 @@ class Observation:
     transmission_count: int = 1
     close_time_s: float | None = None  # how long the device took to close a connection just after the reply
     later_close_time_s: float | None = None  # the same while a live camera detects its next frame
+    upload_delay_s: float | None = None  # from a replay's permit, sent before the next release, to its first byte
+    upload_size_bytes: int = 0  # that have arrived over TCP before the next release
+
+
+@dataclasses.dataclass
+class ReplayedRelease:
+    """What a replayed segment states of one release. The intervals are those since the previous one."""
+
+    replayed_interval_s: float
+    replayed_timestamp_interval_ms: int
+    replayed_cost: int
+    replayed_size_bytes: int
+    replayed_is_sent: bool
 
 
 async def _start_role(stack: contextlib.AsyncExitStack, runtime: Runtime, handlers: Handlers) -> None:
@@ -72,9 +90,14 @@ class TimingServer:
     While the device awaits the answer to a call, a reply arrives at once, and that call's connection is then closed.
     Other replies arrive just before the next release is due. A few are lost, so that the device retries and hedges.
     A reply has no boxes, since each would add the same work for both images.
+
+    With `cuts_link`, it answers no datagram for some seconds, and then confirms no segment, so that the device uploads
+    them again and again. Each permit arrives while a frame is detected.
     """
 
-    def __init__(self, configuration: Configuration, model: Model, *, device_id: str, runs_rounds: bool) -> None:
+    def __init__(
+        self, configuration: Configuration, model: Model, *, device_id: str, runs_rounds: bool, cuts_link: bool
+    ) -> None:
         self._configuration = configuration
         self._model = model
         self._device_id = device_id
@@ -92,6 +115,14 @@ class TimingServer:
         self._started_at_s = time.monotonic()
         self.observations: dict[int, Observation] = {}  # by sequence
         self.upload_count = self.hedge_count = 0
+        self._cuts_link = cuts_link
+        self._outage_sequences = list(_OUTAGE_SEQUENCES) if cuts_link else []
+        self._outage_ends_at_s = -math.inf
+        self._run_ids = itertools.count()  # each response names another run, which has stored nothing
+        self._latest_observation: Observation | None = None
+        self._permit: tuple[Observation, float] | None = None  # the release before it, and its time
+        self.replayed_releases: dict[int, ReplayedRelease] = {}  # by sequence
+        self.segment_count = 0
 
     @contextlib.asynccontextmanager
     async def serve_device(self) -> AsyncIterator[None]:
@@ -116,6 +147,7 @@ class TimingServer:
             messages.GET_MODEL: self._get_model,
             round_messages.GET_ROUND: self._get_round,
             round_messages.SEND_UPLOAD: self._count_upload,
+            replay_messages.REPLAY_SEGMENT: self._record_segment,
         }
         port = next(generate_free_ports())
         relay = functools.partial(self._relay_connection, port)
@@ -143,12 +175,45 @@ class TimingServer:
         return Signed(b"", bytes(64))  # only an edge verifies a receipt
 
     async def _answer_call(self, caller: Identity, path: str, body: bytes) -> bytes:
+        if path == replay_messages.REQUEST_REPLAY_PERMIT.path:
+            return encode_message(await self._time_permit())
         if path != messages.OPEN_SESSION.path:
             raise UnavailableError(f"this edge does not serve {path}")
         session_id = next(self._session_ids)
         if caller.name == self._device_id:
             self._timed_session_ids.add(session_id)
         return encode_message(messages.SessionTicket(session_id, self._key, self._socket.getsockname()[1]))
+
+    async def _time_permit(self) -> replay_messages.PermitResponse:
+        assert self._latest_observation is not None, "a device replays only after an edge has served it"
+        period_s = 1 / self._configuration.fleet.fps
+        due_at_s = self._latest_observation.arrived_at_s - random.uniform(0, _MAX_PERMIT_LEAD_S)
+        await asyncio.sleep((due_at_s - time.time()) % period_s)
+        self._permit = self._latest_observation, time.perf_counter()
+        return replay_messages.PermitResponse(replay_messages.ReportPosition(next(self._run_ids), 0), time.monotonic())
+
+    async def _record_segment(
+        self, caller: Identity, request: replay_messages.ReplayRequest
+    ) -> replay_messages.ReportPosition:
+        self.segment_count += 1
+        pairs = itertools.pairwise(request.segment.read_releases())
+        for sequence, (previous, record) in enumerate(pairs, request.segment.start_sequence + 1):
+            self.replayed_releases[sequence] = ReplayedRelease(
+                float(record["time_s"] - previous["time_s"]),
+                int(record["timestamp_ms"]) - int(previous["timestamp_ms"]),
+                int(record["cost"]),
+                int(record["size_bytes"]),
+                bool(record["is_sent"]),
+            )
+        return replay_messages.ReportPosition(next(self._run_ids), 1)
+
+    def _record_upload(self, size_bytes: int) -> None:
+        if self._permit is not None:
+            observation, permitted_at_s = self._permit
+            observation.upload_delay_s = time.perf_counter() - permitted_at_s
+            self._permit = None
+        if self._latest_observation is not None:
+            self._latest_observation.upload_size_bytes += size_bytes
 
     async def _get_model(self, caller: Identity, request: object) -> messages.GetModelResponse:
         version = self._coordinator.sign_statement(messages.ModelVersion(1, self._model.digest, 0, "base"))
@@ -179,6 +244,8 @@ class TimingServer:
         async def copy_stream(source: asyncio.StreamReader, destination: asyncio.StreamWriter) -> None:
             with contextlib.closing(destination), contextlib.suppress(OSError, RuntimeError):
                 while content := await source.read(2**16):
+                    if source is reader:
+                        self._record_upload(len(content))
                     destination.write(content)
 
         edge_reader, edge_writer = await asyncio.open_connection(LOOPBACK_HOST, port)
@@ -197,6 +264,9 @@ class TimingServer:
         is_timed = header.kind == datagrams.Kind.RELEASE
         is_timed &= datagrams.ENVELOPE_STRUCT.unpack_from(datagram)[1] in self._timed_session_ids
         self.hedge_count += is_timed and not header.session_epoch
+        if is_timed and self._outage_sequences and header.sequence >= self._outage_sequences[0]:
+            del self._outage_sequences[0]
+            self._outage_ends_at_s = time.monotonic() + _OUTAGE_DURATION_S
         if not is_timed:
             send_reply()
         elif header.sequence in self.observations:
@@ -217,6 +287,7 @@ class TimingServer:
             earlier = self.observations.get(header.sequence - OUTCOME_COUNT, observation)
             observation.outcome_increase = (header.outcome_count - earlier.outcome_count) % OUTCOME_MODULUS
             self.observations[header.sequence] = observation
+            self._latest_observation = observation
             if header.sequence % _LOSS_INTERVAL >= _LOSS_COUNT:
                 self._time_reply(observation, send_reply)
 
@@ -246,12 +317,16 @@ class TimingServer:
 
     def _send_reply(self, request: datagrams.RequestHeader, datagram: bytes, address: tuple[str, int]) -> None:
         """An invitation to the next round, which is not open, makes the device call the edge again and again."""
+        if time.monotonic() < self._outage_ends_at_s:
+            return
         round_index, elapsed_s = divmod(time.monotonic() - self._started_at_s, ROUND_DURATION_S)
         invites_to_open_round = self._runs_rounds and not 1.5 < elapsed_s < ROUND_DURATION_S - 1.5
         invited_round = int(round_index) + (1 if invites_to_open_round else 2)
         header = datagrams.ReplyHeader(
             request.kind, request.sequence, datagrams.Status.OK, 0, _UNLIMITED_COUNT, 1, invited_round
         )
+        if self._cuts_link:  # an invitation to a round would make the server close the uploads' connections
+            header = header._replace(invited_round=0, replay_invitation=datagrams.MAX_REPLAY_INVITATION)
         version, session_id, _ = datagrams.ENVELOPE_STRUCT.unpack_from(datagram)
         envelope = datagrams.ENVELOPE_STRUCT.pack(version, session_id, next(self._counters))
         ciphertext = self._cipher.encrypt(datagrams.NONCE_PREFIX + envelope, datagrams.REPLY_STRUCT.pack(*header), None)
