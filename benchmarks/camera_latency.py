@@ -8,7 +8,7 @@ It uses only the command line and the `--output` format, so `--command` can name
 - A relay sees the first RTP packet of every frame. The capture time of frame n is n / fps plus the least delay of
   those packets. It excludes a real camera's exposure and encoding, and includes the delays that the options add.
 - Other relays add the round trip to the edge's ports.
-- A result's time is that at which its line leaves a named pipe.
+- A result's time is that at which a process that does nothing else reads its line from a named pipe.
 
 A frame is on time if its result is `offloaded` and appears within 150 ms. Shares count min(fps, 15) frames per second,
 so a frame without a result is not on time. The device runs on the last cores, and all else on the others. One line of
@@ -34,6 +34,7 @@ import time
 from pathlib import Path
 
 import psutil
+from benchmarks.camera_rig import result_reader
 from benchmarks.camera_rig.clips import CODE_COUNT, CODECS, RTSP_SERVER_SOURCE, encode_clip, read_frame_code
 from benchmarks.camera_rig.relays import RELAY_HOST, CameraRelay, ServerRelay
 
@@ -60,7 +61,12 @@ def read_cpu_times_s(processes):
 
 
 def identify_frames(results, camera, fps):
-    """Give each result the number and capture time of the latest frame with its code that the device had received."""
+    """Give each result the number and capture time of the latest frame with its code that the device had received.
+
+    The boxes of a frame without the network can lag behind the marker, and then name an earlier result's frame. Such a
+    result is numbered from its predecessor and the two frame indexes.
+    """
+    previous = None
     origin_s = min(time_s - number / fps for number, time_s in camera.start_times_s.items() if number > fps)
     end_times_s, numbers = zip(*sorted((time_s, number) for number, time_s in camera.end_times_s.items()), strict=True)
     for result in results:
@@ -70,7 +76,12 @@ def identify_frames(results, camera, fps):
         if code is None:
             continue
         number = latest_number - (latest_number - code) % CODE_COUNT
+        if previous and number <= previous["number"]:
+            step = round((result["frame_index"] - previous["frame_index"]) * max(fps / FLEET_FPS, 1))
+            number = min(previous["number"] + step, latest_number)
+            result["is_inferred"] = True
         if number in camera.first_byte_times_s:
+            previous = result
             result["number"] = number
             result["captured_at_s"] = origin_s + number / fps
             result["true_latency_ms"] = 1000 * (result["read_at_s"] - result["captured_at_s"])
@@ -102,6 +113,7 @@ def summarize_stage(results, stage, *, fps, camera_count, release_times_s):
         "round_trip_ms": stage["round_trip_ms"],
         "frame_count": frame_count,
         "unidentified_count": len(rows) - len({(each["device_id"], each["number"]) for each in known}),
+        "inferred_count": sum("is_inferred" in each for each in known),
         "on_time_percent": round(100 * len(on_time) / frame_count, 2),
         "p50_ms": compute_percentile(latencies_ms, 0.5),
         "p99_ms": compute_percentile(latencies_ms, 0.99),
@@ -132,12 +144,14 @@ def start_process(command, **options):
             process.wait()
 
 
-async def read_results(pipe_path, results):
+async def read_results(pipe, results):
+    """Take the output of `result_reader`. `results` has a list for each camera."""
     reader = asyncio.StreamReader()
-    pipe = os.fdopen(os.open(pipe_path, os.O_RDWR), "rb")
     await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(reader), pipe)
     while line := await reader.readline():
-        results.append({"read_at_s": time.monotonic()} | json.loads(line))
+        read_at_s, content = line.split(maxsplit=1)
+        result = {"read_at_s": float(read_at_s), "parsed_at_s": time.monotonic()} | json.loads(content)
+        results[result["device_id"]].append(result)
 
 
 def build_device_command(arguments, directory, urls):
@@ -171,7 +185,10 @@ async def measure_rate(arguments, fps, clip_path, directory, relay):
             listener = await asyncio.start_server(camera.relay_connection, "127.0.0.1", 0)
             urls[name] = f"rtsp://127.0.0.1:{listener.sockets[0].getsockname()[1]}/street"
             os.mkfifo(directory / f"{name}.jsonl")
-            stack.callback(asyncio.create_task(read_results(directory / f"{name}.jsonl", results[name])).cancel)
+        reader_command = [sys.executable, result_reader.__file__, *(directory / f"{name}.jsonl" for name in names)]
+        reader = stack.enter_context(start_process(reader_command, stdout=subprocess.PIPE))
+        reader.stdout.readline()
+        stack.callback(asyncio.create_task(read_results(reader.stdout, results)).cancel)
         relay.round_trip_s = arguments.round_trip_ms[0] / 1000
         timeout_at_s = time.monotonic() + START_TIMEOUT_S
         command = build_device_command(arguments, directory, urls)

@@ -1,11 +1,13 @@
 import contextlib
 import fcntl
 import json
+import math
 import os
 import resource
 import select
 import stat
 import subprocess
+import time
 import types
 
 import av
@@ -21,6 +23,7 @@ from dpsplit.detector.replies import Reply
 from dpsplit.device.camera.annotated_video import compute_class_color, draw_result, open_video_writer
 from dpsplit.device.camera.result_files import LineFile
 from dpsplit.device.camera.results import Box, FrameResult, ResultFormat
+from dpsplit.device.camera.timed_write import write_before
 from dpsplit.device.frames import DetectionResult
 from tests.support.command import COMMAND
 from tests.support.replies import encode_reply
@@ -47,21 +50,34 @@ def test_named_pipe_keeps_its_mode(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("times_s", "expected_source"),
-    [([0.1, 0.148], "offloaded"), ([0.149, 0.149], "local"), ([0.1, 0.149, 0.149, 0.149], "local")],
+    ("latencies_s", "write_latency_s", "expected_source"),
+    [([0.148], -60, "offloaded"), ([0.149], -60, "local"), ([0.1, 0.149], 0.149, "local")],
     ids=["on time", "late before its encoding", "late after its encoding"],
 )
-def test_label_of_a_live_result_is_decided_at_its_write(tmp_path, monkeypatch, times_s, expected_source):
-    clock = types.SimpleNamespace(monotonic=iter(times_s).__next__)
-    for module_name in ("results", "result_files"):
-        monkeypatch.setattr(f"dpsplit.device.camera.{module_name}.time", clock)
+def test_label_of_a_live_result_is_decided_at_its_write(
+    tmp_path, monkeypatch, latencies_s, write_latency_s, expected_source
+):
+    captured_at_s = time.monotonic() - write_latency_s  # the write reads the real clock
+    clock = types.SimpleNamespace(monotonic=(captured_at_s + each_s for each_s in latencies_s).__next__)
+    monkeypatch.setattr("dpsplit.device.camera.results.time", clock)
     fields = {"device_id": "camera", "frame_index": 0, "timestamp": 0, "model_version": 1, "latency_ms": 90}
     result = FrameResult(**fields, source="offloaded", reason=None, boxes=(Box("cyclist", 1, 0, 0, 1, 1, 7),))
     with contextlib.closing(LineFile(path := tmp_path / "results.jsonl", is_service=False)) as file:
-        assert file.write_live_result(result, 0).source == expected_source
+        assert file.write_live_result(result, captured_at_s).source == expected_source
     line = json.loads(path.read_text())
     assert line["source"] == expected_source
     assert ("track_id" in line["boxes"][0]) == (line["reason"] is None) == (expected_source == "offloaded")
+
+
+def test_timed_write_reports_an_expiry_a_full_pipe_and_an_error():
+    reader, writer = os.pipe2(os.O_NONBLOCK)
+    size_bytes = fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ)
+    with os.fdopen(reader), os.fdopen(writer, "w"):
+        assert write_before(writer, b"late", time.monotonic()) is None
+        assert write_before(writer, bytes(size_bytes + 1), math.inf) == size_bytes
+        assert write_before(writer, b"full", math.inf) == 0
+        with pytest.raises(OSError, match="Bad file descriptor"):
+            write_before(reader, b"text", math.inf)
 
 
 def write_lines_around_a_new_reader(path):
@@ -132,3 +148,4 @@ def test_reader_that_stalls_does_not_block_a_stop(tmp_path):
             assert process.wait(30) == 1
         finally:
             process.kill()
+            process.wait()

@@ -7,7 +7,6 @@ import math
 import os
 import select
 import threading
-import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -15,7 +14,8 @@ from typing import Any
 import msgspec
 
 from dpsplit.common.errors import DpsplitError
-from dpsplit.device.camera.results import HANDOVER_TIMEOUT_S, Box, FrameResult, ResultFormat, finalize_result
+from dpsplit.device.camera.results import HANDOVER_TIMEOUT_S, FrameResult, ResultFormat, finalize_result
+from dpsplit.device.camera.timed_write import write_before
 from dpsplit.device.frames import DetectionResult
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.device.transitions import DeliverResult
@@ -36,12 +36,16 @@ def create_private_file(path: Path) -> None:
         path.chmod(0o600)
 
 
-def _describe_box(box: Box) -> dict[str, Any]:
-    """Return its JSON object, which has a `track_id` only if the box has one."""
-    fields = box._asdict()
-    if box.track_id is None:
-        del fields["track_id"]
-    return fields
+class _JsonBox(msgspec.Struct, omit_defaults=True):
+    """A `Box` as a JSON object, which has a `track_id` only if the box has one."""
+
+    class_name: str
+    score: float
+    x0: float
+    y0: float
+    x1: float
+    y1: float
+    track_id: int | None = None
 
 
 class LineFile:
@@ -62,7 +66,7 @@ class LineFile:
             return self._is_closed or self._write_content(content, expires_at_s)
 
     def write_result(self, result: FrameResult, expires_at_s: float = math.inf) -> bool:
-        return self.write_line(vars(result) | {"boxes": [*map(_describe_box, result.boxes)]}, expires_at_s)
+        return self.write_line(vars(result) | {"boxes": [_JsonBox(*box) for box in result.boxes]}, expires_at_s)
 
     def write_live_result(self, result: FrameResult, captured_at_s: float) -> FrameResult:
         """Return the result as written. It is local if its encoding or a full pipe has taken it past the deadline."""
@@ -84,9 +88,11 @@ class LineFile:
         try:
             self._file = self._file or self._open_file()
             while written_bytes < len(content) and not self._is_closed:
-                if not written_bytes and time.monotonic() > expires_at_s:
+                limit_s = math.inf if written_bytes else expires_at_s
+                size_bytes = write_before(self._file.fileno(), content[written_bytes:], limit_s)
+                if size_bytes is None:
                     return False
-                if not (size_bytes := self._file.write(content[written_bytes:]) or 0):
+                if not size_bytes:
                     (poller := select.poll()).register(self._file, select.POLLOUT)
                     poller.poll(1000 * _POLL_INTERVAL_S)
                 written_bytes += size_bytes
@@ -151,9 +157,9 @@ class FeedLines:
             if len(entries) > _MAX_UNMATCHED_COUNT:
                 del entries[next(iter(entries))]
 
-    def _convert_boxes(self, boxes: Sequence[FeedBox | FeedTrack]) -> list[dict[str, Any]]:
+    def _convert_boxes(self, boxes: Sequence[FeedBox | FeedTrack]) -> list[_JsonBox]:
         return [
-            _describe_box(Box(box.class_name, round(box.score, 3), *corners, getattr(box, "track_id", None)))
+            _JsonBox(box.class_name, round(box.score, 3), *corners, getattr(box, "track_id", None))
             for box in boxes
             if (corners := self._format.map_corners(box.box))
         ]

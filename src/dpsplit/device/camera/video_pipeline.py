@@ -10,7 +10,7 @@ import logging
 import threading
 import time
 from collections.abc import AsyncIterator, Callable, Generator, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from dpsplit.common.errors import DpsplitError, InvalidInputError
@@ -20,10 +20,10 @@ from dpsplit.detector.spec import NetworkChoice
 from dpsplit.device.camera.annotated_video import check_video_path, start_annotator
 from dpsplit.device.camera.camera_device import CameraDevice
 from dpsplit.device.camera.link_connection import LinkConnection, run_with_link
+from dpsplit.device.camera.output_thread import MAX_BACKLOG_COUNT, OutputThread
 from dpsplit.device.camera.result_files import FeedLines, LineFile
 from dpsplit.device.camera.results import ResultFormat, discard_reply
 from dpsplit.device.frames import Camera, DetectionResult, Frame
-from dpsplit.device.priority import request_result_priority
 from dpsplit.device.problem_log import ProblemLog
 from dpsplit.device.source import video
 from dpsplit.device.source.calibration import Calibration, build_calibration, load_calibration
@@ -34,7 +34,7 @@ from dpsplit.protocol.feed_messages import TrackedFrame
 from dpsplit.transport.runtime import Runtime
 
 _HISTORY_FILE_NAMES = {"rtsp": "frame-history-1.bin", "file": "keyframe-history-1.bin"}  # with the format's version
-_MAX_OUTPUT_BACKLOG = 4096
+_OUTPUT_POLL_INTERVAL_S = 0.05
 _STOP_WRITE_TIMEOUT_S = 5
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 
@@ -169,8 +169,7 @@ class VideoPipeline:
         self._on_result = on_result
         self._format = ResultFormat(runtime.name, camera.view.letterbox, job.min_score)
         self._problems = ProblemLog(_logger)
-        self._writer = ThreadPoolExecutor(1, "output", request_result_priority if source.is_live else None)
-        self._writes: collections.deque[Future[None]] = collections.deque()
+        self._output = OutputThread(has_priority=source.is_live)
         self._result_lines: LineFile | None = None
         self._feed_lines: FeedLines | None = None
         self._annotate_frame: Callable[[DetectionResult, Pixels | None], None] | None = None
@@ -207,8 +206,7 @@ class VideoPipeline:
                 self._fps = self._next_frame.fps
                 self._device = await asyncio.to_thread(self._build_device)
                 await self._device.run_with_producer(link, self._produce_frames(frames))
-        for write in list(self._writes):
-            write.result()
+        self._output.raise_error()
 
     def _build_device(self) -> CameraDevice:
         return CameraDevice(
@@ -235,12 +233,14 @@ class VideoPipeline:
                 self._result_lines = open_lines(job.output_path)
             if job.feed_path:
                 self._feed_lines = FeedLines(open_lines(job.feed_path), self._format)
+            self._output.start()
             stack.push_async_callback(self._finish_writes)
             yield
 
     async def _finish_writes(self) -> None:
         """A device that is stopped does not wait for a pipe's reader that has stalled."""
-        task, shutdown = asyncio.current_task(), asyncio.to_thread(self._writer.shutdown)
+        task = asyncio.current_task()
+        shutdown = asyncio.to_thread(self._output.finish_writes)
         await (wait_with_timeout(shutdown, _STOP_WRITE_TIMEOUT_S) if task and task.cancelling() else shutdown)
 
     async def _produce_frames(self, frames: Iterator[video.SourceFrame]) -> None:
@@ -260,13 +260,13 @@ class VideoPipeline:
     def _submit_frames(self, frames: Iterator[video.SourceFrame]) -> None:
         """Return at the last frame, or with `_next_frame` set if the source's rate has risen."""
         job = self._job
-        writes = self._writes
         frame = self._next_frame or next(frames, None)
         if frame is not None:
             _logger.info("reading %s at %g frames/s", job.source, self._fps)
         while frame is not None and frame.fps <= self._fps and not self._stop.is_set():
-            while writes and (writes[0].done() or (len(writes) >= _MAX_OUTPUT_BACKLOG and not job.source.is_live)):
-                writes.popleft().result()
+            while self._output.is_full and not (job.source.is_live or self._stop.is_set()):
+                self._stop.wait(_OUTPUT_POLL_INTERVAL_S)
+            self._output.raise_error()
             self._submit_frame(frame)
             self._frame_count += 1
             frame = None if self._frame_count == job.max_frame_count else next(frames, None)
@@ -309,10 +309,10 @@ class VideoPipeline:
             self._queue_write(functools.partial(self._feed_lines.add_feed_frame, frame))
 
     def _queue_write(self, write: Callable[[], None]) -> bool:
-        if self._job.source.is_live and len(self._writes) >= _MAX_OUTPUT_BACKLOG:
-            self._problems.log_problem(f"dropping results: {_MAX_OUTPUT_BACKLOG} already wait for the output")
+        if self._job.source.is_live and self._output.is_full:
+            self._problems.log_problem(f"dropping results: {MAX_BACKLOG_COUNT} already wait for the output")
             return False
-        self._writes.append(self._writer.submit(write))
+        self._output.queue_write(write)
         return True
 
     def _write_result(self, result: DetectionResult, timestamp_s: float) -> None:
