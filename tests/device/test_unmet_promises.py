@@ -1,12 +1,15 @@
 """Promises that a camera does not keep yet."""
 
+import asyncio
 import subprocess
 import sys
 import time
+import types
 
 import numpy as np
 import pytest
 
+from dpsplit.counts.clients import feed_client
 from dpsplit.detector.camera_detector import CameraDetector
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.metrics import compute_accuracy
@@ -14,6 +17,7 @@ from dpsplit.detector.model import load_packaged_model
 from dpsplit.detector.view import CameraView
 from dpsplit.device.source.video import identify_recording, parse_source
 from dpsplit.privacy.profiles import get_profile
+from dpsplit.protocol.feed_messages import ReadFramesResponse, TrackedFrame
 from dpsplit.scenes.clips import SceneSettings, render_clip
 from dpsplit.scenes.street.scene import StreetScene
 from dpsplit.tools.audit.appearances import render_appearance
@@ -21,6 +25,7 @@ from dpsplit.tools.audit.copies import AuditTarget, detect_entries
 from dpsplit.tools.audit.galleries import render_faces
 from dpsplit.tools.evaluation.pipeline import release_observations
 from tests.counts.tracking.test_head import send_releases, start_head
+from tests.support.deployment import wait_until
 from tests.support.noise import seed_noise
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.video import run_ffmpeg, write_test_pattern
@@ -96,3 +101,25 @@ def test_decoding_of_8k_frames_stays_within_the_memory_limit(tmp_path):
     peak_kib = int(subprocess.check_output([sys.executable, "-c", code, path]))
     with expect_open_bug():
         assert peak_kib <= 520 * 1024
+
+
+@pytest.mark.xfail(reason="bug 1330: a feed line waits for the previous read's round trip", raises=OpenBugError)
+async def test_feed_line_follows_its_frame_within_a_second_beside_the_return_trip(monkeypatch):
+    async def read_frames(runtime, method, request, **options):
+        await asyncio.sleep(one_way_s)
+        frames = [TrackedFrame("camera", 1, 1, 0, 1, [], [], 32)] if read_times_s else []  # just after the first read
+        read_times_s.append(time.monotonic())
+        await asyncio.sleep(one_way_s)
+        return ReadFramesResponse(is_watched=True, cursor=len(frames), frames=frames)
+
+    one_way_s = 0.75
+    read_times_s = []
+    line_times_s = []
+    monkeypatch.setattr(feed_client, "list_feed_services", lambda runtime: [])
+    monkeypatch.setattr(feed_client, "call_feed_service", read_frames)
+    reader = feed_client.FeedReader(types.SimpleNamespace(name="camera"))
+    task = asyncio.create_task(reader.run(lambda frame: line_times_s.append(time.monotonic())))
+    await wait_until(lambda: line_times_s)
+    task.cancel()
+    with expect_open_bug():
+        assert line_times_s[0] < read_times_s[0] + one_way_s + 1

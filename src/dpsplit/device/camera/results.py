@@ -54,7 +54,7 @@ def finalize_result(result: FrameResult, captured_at_s: float) -> FrameResult:
     if result.source == "offloaded" and latency_s > HANDOVER_TIMEOUT_S:
         boxes = tuple(box._replace(track_id=None) for box in result.boxes)
         result = dataclasses.replace(result, source="local", reason=Reason.TIMEOUT, boxes=boxes)
-    return FrameResult(**vars(result) | {"latency_ms": round(1000 * latency_s, 2)})
+    return dataclasses.replace(result, latency_ms=round(1000 * latency_s, 2))
 
 
 @dataclasses.dataclass(frozen=True)

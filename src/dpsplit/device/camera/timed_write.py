@@ -7,6 +7,7 @@ process, that took up to 4 ms. Here both calls are in one kernel, which does not
 import errno
 import os
 import time
+from typing import Any
 
 import numba
 import numpy as np
@@ -17,9 +18,9 @@ from dpsplit.detector.compilation import Array, compile_kernel
 _CLOCK_MONOTONIC = time.CLOCK_MONOTONIC
 _EXPIRED = -errno.ETIME
 
-_clock_gettime = types.ExternalFunction("clock_gettime", types.int32(types.int32, types.voidptr))
-_write = types.ExternalFunction("write", types.intp(types.int32, types.voidptr, types.intp))
-_get_errno_pointer = types.ExternalFunction("__errno_location", types.CPointer(types.int32)())
+_clock_gettime: Any = types.ExternalFunction("clock_gettime", types.int32(types.int32, types.voidptr))
+_write: Any = types.ExternalFunction("write", types.intp(types.int32, types.voidptr, types.intp))
+_get_errno_pointer: Any = types.ExternalFunction("__errno_location", types.CPointer(types.int32)())
 
 
 @compile_kernel(types.int64, numba.typeof(b""), types.float64)

@@ -5,6 +5,7 @@ from dpsplit.device.source.rtsp import sequence_parameters
 from dpsplit.device.source.rtsp.decoder import UnitDecoder
 from dpsplit.device.source.rtsp.depacketizer import Depacketizer
 from dpsplit.device.source.rtsp.nal_units import H264, H265
+from dpsplit.protocol.datagrams import DEADLINE_MS
 from tests.support.open_bugs import OpenBugError, expect_open_bug
 from tests.support.rtsp_camera import FRAME_TICKS, encode_pictures, packetize_pictures, read_number
 
@@ -168,3 +169,18 @@ def test_trailing_byte_in_the_sps(codec):
         for number, units in encode_pictures(codec)
     ]
     assert list_numbers(decode_groups(codec, packetize_pictures(codec, pictures))[1]) == list(range(40))
+
+
+@pytest.mark.xfail(reason="bug 1331: two B-frames take a reference frame past the deadline", raises=OpenBugError)
+def test_frames_of_a_stream_with_b_frames_leave_the_decoder_in_time_for_a_reply():
+    pictures = encode_pictures(H264, B_FRAMES)
+    _, results = decode_groups(H264, packetize_pictures(H264, pictures))
+    arrival_indexes = {number: index for index, (number, _) in enumerate(pictures)}
+    delays_ms = [
+        1000 / 15 * (index - arrival_indexes[number])
+        for index, result in enumerate(results)
+        for number in list_numbers([result])
+    ]
+    assert len(delays_ms) > 30
+    with expect_open_bug():
+        assert np.quantile(delays_ms, 0.8) < DEADLINE_MS - 25
