@@ -37,7 +37,14 @@ from dpsplit.counts.feed.hourly.files import FileKey, list_shards
 from dpsplit.counts.feed.hourly.writer import write_files
 from dpsplit.counts.feed.layout_supply import MAX_BROADCAST_CAMERA_COUNT
 from dpsplit.counts.queries.cameras import apply_layouts
-from dpsplit.counts.reporting.exchange import Crossing, FeedCommand, FeedOutput, Occupancy, StreamSummary
+from dpsplit.counts.reporting.exchange import (
+    OCCUPANCY_DTYPE,
+    STREAM_SUMMARY_DTYPE,
+    Crossing,
+    FeedCommand,
+    FeedOutput,
+    Summaries,
+)
 from dpsplit.counts.reporting.layout_copy import LayoutCopy
 from dpsplit.counts.reporting.report_builder import ReportBuilder
 from dpsplit.counts.reporting.report_log import ReportLog
@@ -105,7 +112,7 @@ class District:
         """Return the epoch of each camera's session, and its age in seconds."""
         return np.divmod(second % 10**7 + self._phases_s, SESSION_DURATION_S)
 
-    def build_second(self, second: int, incarnation: int, layout_id: int) -> tuple[list[Crossing], list[StreamSummary]]:
+    def build_second(self, second: int, incarnation: int, layout_id: int) -> tuple[list[Crossing], Summaries]:
         counts, minute, sequence = self._generator.poisson(self._rates_per_s), second // 60, second % 10**7 * FPS
         self.totals += counts
         indexes = np.arange(len(counts)).repeat(counts)
@@ -120,18 +127,28 @@ class District:
             )
             for index, (offset, *rest) in zip(indexes.tolist(), values, strict=True)
         ]
-        summaries = [
-            StreamSummary(
-                *(device_id, incarnation, *stream, layout_id, minute, 1, second + 1, 1, FPS),
-                *(1 << second % 60, 5, [Occupancy(0, (second + count) % 3, 5 * count, count)] if count else []),
-                "clear",
-                is_takeover=age_s < TAKEOVER_DURATION_S,
-            )
-            for device_id, stream, count, age_s in zip(
-                self.device_ids, streams, counts.tolist(), ages_s.tolist(), strict=True
-            )
-        ]
-        return crossings, summaries
+        rows = np.zeros(len(counts), STREAM_SUMMARY_DTYPE)
+        for name, column in {
+            "incarnation": incarnation,
+            "session_epoch": epochs,
+            "stream_id": self._first_stream_ids + epochs,
+            "layout_id": layout_id,
+            "minute": minute,
+            "model_version": 1,
+            "time_s": second + 1,
+            "duration_s": 1,
+            "frame_count": FPS,
+            "observed_seconds": 1 << second % 60,
+            "observed_frame_count": 5,
+            "occupancy_count": counts > 0,
+            "is_takeover": ages_s < TAKEOVER_DURATION_S,
+        }.items():
+            rows[name] = column
+        occupancies = np.zeros(np.count_nonzero(counts), OCCUPANCY_DTYPE)
+        occupancies["max_count"] = counts[counts > 0]
+        occupancies["total_count"] = 5 * occupancies["max_count"]
+        occupancies["class_index"] = (second + occupancies["max_count"]) % 3
+        return crossings, Summaries(self.device_ids, bytearray(rows.data), bytearray(occupancies.data))
 
     def write_backlog(
         self, directory: Path, end_minute: int, minute_count: int, layout_buckets: dict[int, bytes]
@@ -142,8 +159,7 @@ class District:
             crossings, summaries = self.build_second(second, 1, 1)
             for crossing in crossings:
                 builder.add_crossing(crossing, NAMES_BY_VERSION)
-            for summary in summaries:
-                builder.add_summary(summary, NAMES_BY_VERSION)
+            builder.add_summaries(summaries, NAMES_BY_VERSION)
             reports.append(builder.take_report())
         self.totals *= minute_count
         run_id = secrets.randbits(52)
@@ -166,7 +182,7 @@ class District:
                 self.line_times.put(time.monotonic())
         new_ids, self._unannounced_ids = self._unannounced_ids, []
         output, now = (
-            FeedOutput(new_ids, NAMES_BY_VERSION, [], [], [], [], []),
+            FeedOutput(new_ids, NAMES_BY_VERSION, [], Summaries(), [], [], []),
             int(time.monotonic() + command.clock_offset_s),
         )
         if self.is_counting and (self._first_second or len(self._layout_ids) == len(self.device_ids)):
@@ -174,11 +190,12 @@ class District:
             for second in range(self._second, now):  # the schedule is fixed, however late this call is
                 crossings, summaries = self.build_second(second, 2, self._layout_ids[self.device_ids[0]])
                 output.crossings += crossings
-                output.summaries += summaries
+                output.summaries.extend(summaries)
                 state = second + 1, second + 1, FPS, 1, "clear", "", False, 4 / 3, FPS
+                streams = list(zip(self.device_ids, summaries.rows["stream_id"].tolist(), strict=True))
                 if (second - self._first_second) % LIVENESS_INTERVAL_S:  # a new session's first liveness leaves at once
-                    summaries = [summaries[index] for index in (self._find_sessions(second)[1] == 0).nonzero()[0]]
-                output.liveness += [StreamLiveness(item.device_id, item.stream_id, *state) for item in summaries]
+                    streams = [streams[index] for index in (self._find_sessions(second)[1] == 0).nonzero()[0]]
+                output.liveness += [StreamLiveness(*stream, *state) for stream in streams]
             self._second = max(now, self._second)
         return [encode_message(output)]
 

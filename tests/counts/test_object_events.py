@@ -50,8 +50,7 @@ def count_frames(service, frames, *, layout=TWO_LINES, epoch=1, sequence=1000, h
     names = count_messages.get_shape_names(layout)
     builder = ReportBuilder({1: ShapeNames(names.lines, names.zones, has_events)})
     builder.is_flushing = True
-    for summary in output.summaries:
-        builder.add_summary(summary, output.class_names)
+    builder.add_summaries(output.summaries, output.class_names)
     for crossing in output.crossings:
         builder.add_crossing(crossing, output.class_names)
     for event in output.events if has_events else ():

@@ -63,8 +63,8 @@ class Edge:
             self.sequence += 1
             crossing = build_crossing(self.sequence, minute=time_s // 60, time_s=time_s)
             summary = build_summary(time_s, **fields)
-            crossings = [crossing] if summary.layout_id else []
-            self.feed._add_output(FeedOutput([], CLASS_NAMES, crossings, [summary], [], [], []))
+            crossings = [crossing] if summary.rows["layout_id"] else []
+            self.feed._add_output(FeedOutput([], CLASS_NAMES, crossings, summary, [], [], []))
             self.reports.append(self.feed._builder.take_report())
 
     def list_numbered_reports(self):
@@ -184,7 +184,7 @@ async def test_a_state_moved_that_outlasts_one_turn_is_a_further_move(edge, dura
 
 async def test_a_move_of_a_camera_without_a_layout_outlasts_an_outage_of_the_services(edge):
     edge.feed._add_output(
-        FeedOutput([], CLASS_NAMES, [], [build_summary(START_S, view_state="moved", layout_id=0)], [], [], [])
+        FeedOutput([], CLASS_NAMES, [], build_summary(START_S, view_state="moved", layout_id=0), [], [], [])
     )
     report = edge.feed._builder.take_report()
     assert len(list_moves(report)) == 1

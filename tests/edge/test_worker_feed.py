@@ -10,6 +10,7 @@ from dpsplit.protocol.camera_layout import CameraLayout, Line
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.feed_messages import FramePart
 from tests.support.feed import FIXED_CAMERA, FPS, LAYOUT, SPEC, WALK, ScriptedWorker, build_boxes, build_payload
+from tests.support.reports import list_summaries
 
 START_MINUTE = 30_000_000
 # A vehicle that appears at the left border, where it has just passed a line.
@@ -44,7 +45,7 @@ class Harness:
             self.frames += part.frames
             self.pictures += part.pictures.values()
         self.crossings += output.crossings
-        self.summaries += output.summaries
+        self.summaries += list_summaries(output.summaries)
         self.liveness += output.liveness
 
     def list_observed_seconds(self):

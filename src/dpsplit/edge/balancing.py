@@ -73,9 +73,13 @@ class Balancer:
 
     def is_outdated(self) -> bool:
         """Return whether devices are better served elsewhere. An outage of the control plane is no such reason."""
-        is_behind = any(peer.latest_version > self._models.latest_version for peer in self._list_peers())
+        version = self._models.latest_version
+        if not version:
+            return True
+        min_time_s = time.monotonic() - LISTING_LIFETIME_S
+        is_behind = any(peer.latest_version > version and time_s > min_time_s for time_s, peer in self._peers.values())
         max_age_s = _MAX_STALENESS_FRACTION * self._runtime.configuration.rounds.interval_s
-        return not self._models.latest_version or (is_behind and self._models.dependency.is_stale(max_age_s))
+        return is_behind and self._models.dependency.is_stale(max_age_s)
 
     def compute_spare_frame_rate(self) -> int:
         workers = [] if self._is_stopping or self.is_outdated() else self._pool.list_serving_workers()
@@ -156,8 +160,7 @@ class Balancer:
         while True:
             listing = self._build_listing()
             with contextlib.suppress(DpsplitError):  # the polling of the policy reports an outage
-                for peer in await self._runtime.client.call_method(accountant, ANNOUNCE_EDGE, listing):
-                    self._store_listing(peer)
+                self._store_listings(await self._runtime.client.call_method(accountant, ANNOUNCE_EDGE, listing))
             # The calls to different accountants drift apart, so the newest listing at any of them is more recent.
             await asyncio.sleep(self._compute_announcement_interval_s(listing) * random.uniform(0.8, 1.2))
 
@@ -167,11 +170,13 @@ class Balancer:
         excess_count = sum(peer.excess_frame_rate > 0 for _, peer in self._peers.values())
         return max(_EXCESS_ANNOUNCEMENT_INTERVAL_S, excess_count / _MAX_ANNOUNCEMENT_RATE)
 
-    def _store_listing(self, peer: EdgeListing) -> None:
-        announced_at_s = time.monotonic() - peer.age_ms / 1000
-        is_newest = peer.name not in self._peers or announced_at_s > self._peers[peer.name][0]
-        if is_newest and peer.name != self._runtime.name:
-            self._peers[peer.name] = announced_at_s, peer
+    def _store_listings(self, listings: list[EdgeListing]) -> None:
+        now_s = time.monotonic()
+        for peer in listings:
+            announced_at_s = now_s - peer.age_ms / 1000
+            if peer.name not in self._peers or announced_at_s > self._peers[peer.name][0]:
+                self._peers[peer.name] = announced_at_s, peer
+        self._peers.pop(self._runtime.name, None)
 
     async def _follow_peer_versions(self) -> None:
         """An outdated edge moves its devices, so that they join rounds too. If they do not fit, it loads the model."""

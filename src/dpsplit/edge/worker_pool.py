@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import logging
+import math
 import secrets
 import time
 from collections.abc import Callable, Collection, Mapping
@@ -78,6 +79,7 @@ class WorkerPool:
         self._workers: dict[int, WorkerState] = {}  # by index, while they run
         self._failures: dict[int, str] = {}  # by index: why the worker was last replaced
         self._assignments: dict[str, _Assignment] = {}
+        self._first_expiry_s = math.inf  # no assignment has an earlier `expires_at_s`
         self._session_runs: dict[WorkerState, dict[int, _Run]] = {}  # by session identifier, until its end is reported
         self._served_spends: dict[str, tuple[_Run, int]] = {}  # by device: of the latest run with a closed session
         self._models = ServedModels()
@@ -154,6 +156,7 @@ class WorkerPool:
             request.minimum_version,
             group_state,
         )
+        self._first_expiry_s = min(self._first_expiry_s, device.expires_at_s)
         command = worker_messages.AddSession(
             session_id=session_id,
             key=key,
@@ -291,7 +294,9 @@ class WorkerPool:
         while True:
             await sleep_until_tick(_EXPIRY_CHECK_INTERVAL_S)
             now_s = time.time()
-            self._close_sessions([name for name, item in self._assignments.items() if item.expires_at_s < now_s])
+            if self._first_expiry_s < now_s:
+                self._close_sessions([name for name, item in self._assignments.items() if item.expires_at_s < now_s])
+                self._first_expiry_s = min((item.expires_at_s for item in self._assignments.values()), default=math.inf)
 
     def _send_served_spend(self, device_id: str) -> None:
         """Make the device's session continue from the spend that its run's closed sessions have reached."""

@@ -18,7 +18,7 @@ import itertools
 import secrets
 import zlib
 from collections.abc import Container, Sequence
-from typing import Annotated, NamedTuple
+from typing import Annotated, NamedTuple, TypeVar
 
 import numpy as np
 from msgspec import Meta, Struct
@@ -32,6 +32,8 @@ from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Count, Empty, Name
 from dpsplit.protocol.method import Method
 from dpsplit.protocol.partitions import ALL_CAMERAS, Partition
+
+_Integers = TypeVar("_Integers", int, NDArray[np.int64])
 
 COUNT_REPORT_INTERVAL_S = 1
 MAX_DEFERRED_REPORT_COUNT = 5  # by which observed time and occupancy may follow the crossings of that time
@@ -112,7 +114,7 @@ def split_line_series(series: int) -> tuple[int, int, int]:
     return series >> 2 & MAX_LINE_COUNT - 1, series >> 6, (series & KIND_MASK) - 1
 
 
-def get_zone_series(zone_index: int, class_index: int) -> int:
+def get_zone_series(zone_index: _Integers, class_index: _Integers) -> _Integers:
     return class_index << 6 | zone_index << 2 | ZONE_KIND
 
 
@@ -170,7 +172,7 @@ def list_moves(report: CountReport) -> list[tuple[str, float]]:
     ]
 
 
-def get_flag_end_series(second: int) -> int:
+def get_flag_end_series(second: _Integers) -> _Integers:
     return FIRST_FLAG_END_SERIES + (second << 2)
 
 

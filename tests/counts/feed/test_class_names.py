@@ -3,7 +3,7 @@
 import msgspec
 import numpy as np
 import pytest
-from tests.feed import test_state
+from tests.counts.feed import test_state
 
 from dpsplit.counts.feed import database
 from tests.counts.feed.test_observed_time import Pipeline

@@ -34,8 +34,7 @@ class Pipeline:
 
     def _store_report(self):
         output = decode_message(self.worker.feed.run_command(FeedCommand(0)), FeedOutput)
-        for summary in output.summaries:
-            self._builder.add_summary(summary, output.class_names)
+        self._builder.add_summaries(output.summaries, output.class_names)
         for crossing in output.crossings:
             self._builder.add_crossing(crossing, output.class_names)
         self._report_count += 1

@@ -45,7 +45,7 @@ class Edge:
         for sequence in sequences:
             self.builder.add_crossing(build_crossing(sequence, time_s=time_s, **fields), CLASS_NAMES)
         summary = build_summary(time_s, occupancies=occupancies, view_state=view_state, **fields)
-        self.builder.add_summary(summary, CLASS_NAMES)
+        self.builder.add_summaries(summary, CLASS_NAMES)
         content = compress_report(self.builder.take_report())
         self.reports.append(NumberedReport(self.run_id, len(self.reports) + 1, content))
 

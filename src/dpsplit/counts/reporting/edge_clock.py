@@ -92,7 +92,9 @@ class EdgeClock:
 
     def is_skewed(self) -> bool:
         """Return whether the other servers do not confirm the clock, or a reading of it that workers may still use."""
-        others_s = {name: item for items in self.state.other_offsets_s.values() for name, item in items.items()}
+        others_s: dict[str, float] = {}
+        for service_offsets_s in self.state.other_offsets_s.values():
+            others_s |= service_offsets_s
         offsets_s = [self.state.offset_s, *(offset_s for _, offset_s in self._replaced_offsets_s)]
         return not others_s or any(
             is_skewed([offset_s - other_s for other_s in others_s.values()]) for offset_s in offsets_s

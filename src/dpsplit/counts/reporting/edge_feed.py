@@ -14,6 +14,7 @@ from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
 import msgspec
+import numpy as np
 
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.common.events import Event
@@ -21,12 +22,13 @@ from dpsplit.common.tasks import run_concurrently, run_for_each, sleep_until_tic
 from dpsplit.configuration.endpoints import Endpoint, get_partition
 from dpsplit.counts.reporting.detection_publisher import DetectionPublisher
 from dpsplit.counts.reporting.edge_clock import ClockState, EdgeClock
-from dpsplit.counts.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate, SegmentJob, StreamSummary
+from dpsplit.counts.reporting.exchange import FeedCommand, FeedOutput, LayoutUpdate, SegmentJob, Summaries
 from dpsplit.counts.reporting.flag_history import FlagHistory
 from dpsplit.counts.reporting.layout_copy import LayoutCopy, LayoutSubscription
 from dpsplit.counts.reporting.liveness_queue import LivenessQueue, distribute_items
 from dpsplit.counts.reporting.report_builder import ReportBuilder
 from dpsplit.counts.reporting.report_outbox import ReportOutbox
+from dpsplit.counts.tracking.scene_states import MOVED
 from dpsplit.protocol import count_messages
 from dpsplit.protocol.camera_layout import CameraLayout
 from dpsplit.protocol.codec import decode_message, encode_message
@@ -88,6 +90,8 @@ class EdgeFeed:
         self._runtime, self._outbox = runtime, ReportOutbox(runtime.data_directory)
         self.handlers: Handlers = {count_messages.READ_REPORTS: lambda _, request: self._read_reports(request)}
         self._queues: dict[Endpoint, LivenessQueue] = {}
+        self._services: list[Endpoint] = []  # from which `_partitions` derives
+        self._partitions = [ALL_CAMERAS]
         self._layouts = LayoutCopy()
         # The monotonic times at which the store last had the saved layouts, and since then those of each partition.
         self._saved_read_at_s: float | None = None
@@ -179,15 +183,13 @@ class EdgeFeed:
                 [event.sequence for event in output.events],
             )
         )
-        is_moved = False
-        for summary in output.summaries:
-            summary.starts_move = not is_moved and summary.frame_count > 0 and summary.view_state == "moved"
-            is_moved |= summary.starts_move
-            summary.is_move_pending = is_moved or device_id in self._moved_ids
-            self._builder.add_replay_range(
-                summary.stream_id, segment.first_counted_sequence, segment.last_counted_sequence
-            )
-        if is_moved:
+        rows = output.summaries.rows
+        is_moved = np.logical_or.accumulate((rows["frame_count"] > 0) & (rows["state"] == MOVED))
+        rows["starts_move"] = np.diff(is_moved, prepend=False)
+        rows["is_move_pending"] = is_moved | (device_id in self._moved_ids)
+        for stream_id in set(rows["stream_id"].tolist()):
+            self._builder.add_replay_range(stream_id, segment.first_counted_sequence, segment.last_counted_sequence)
+        if is_moved.any():
             self._moved_ids.add(device_id)
         self._add_counts(output)
         position = self._outbox.next_position
@@ -239,7 +241,11 @@ class EdgeFeed:
 
     def _list_partitions(self) -> list[Partition]:
         """Return the partitions whose services answer clients."""
-        return select_outermost(map(get_partition, self._runtime.fleet.get_endpoints(Role.FEED))) or [ALL_CAMERAS]
+        services = list(self._runtime.fleet.get_endpoints(Role.FEED))
+        if services != self._services:
+            self._services = services
+            self._partitions = select_outermost(map(get_partition, services)) or [ALL_CAMERAS]
+        return self._partitions
 
     def _get_read_time_s(self, partition: Partition) -> float | None:
         times_s = [time_s for other, time_s in self._read_times_s.items() if other.contains(partition)]
@@ -252,22 +258,25 @@ class EdgeFeed:
             context.layouts_time_s = max(times_s) + self._clock.state.offset_s
         return encode_message(context)
 
-    def _mark_move(self, summary: StreamSummary) -> None:
-        device_id = summary.device_id
-        if summary.view_state == "moved" or device_id in self._moving_streams:
-            self._follow_move(summary)
-        summary.is_move_pending = device_id in self._moved_ids
+    def _mark_moves(self, summaries: Summaries) -> None:
+        rows = summaries.rows
+        device_ids = summaries.device_ids
+        rows["is_move_pending"] = list(map(self._moved_ids.__contains__, device_ids)) if self._moved_ids else False
+        moving_ids = {*self._moving_streams, *(device_ids[index] for index in np.flatnonzero(rows["state"] == MOVED))}
+        for index in itertools.compress(itertools.count(), map(moving_ids.__contains__, device_ids)):
+            self._follow_move(device_ids[index], rows[index])
 
-    def _follow_move(self, summary: StreamSummary) -> None:
-        device_id = summary.device_id
+    def _follow_move(self, device_id: str, summary: np.void) -> None:
         stream_id, moved_at_s = self._moving_streams.get(device_id, (None, 0.0))
-        was_moving = stream_id == summary.stream_id
-        is_same_move = was_moving and abs(summary.time_s - moved_at_s) < _MAX_MOVE_DURATION_S
-        if summary.frame_count and summary.view_state == "moved" and not is_same_move:
-            summary.starts_move, self._moving_streams[device_id] = True, (summary.stream_id, summary.time_s)
+        was_moving = stream_id == summary["stream_id"]
+        is_same_move = was_moving and abs(summary["time_s"] - moved_at_s) < _MAX_MOVE_DURATION_S
+        if summary["frame_count"] and summary["state"] == MOVED and not is_same_move:
+            summary["starts_move"] = True
+            self._moving_streams[device_id] = int(summary["stream_id"]), float(summary["time_s"])
             self._moved_ids.add(device_id)
-        elif summary.view_state != "moved" and was_moving:
+        elif summary["state"] != MOVED and was_moving:
             del self._moving_streams[device_id]
+        summary["is_move_pending"] = device_id in self._moved_ids
 
     def _build_command(self, *, needs_snapshot: bool) -> FeedCommand:
         layouts = list(map(self.build_layout_update, self._unsent_layout_ids))
@@ -281,9 +290,9 @@ class EdgeFeed:
         if output.crossings or output.events:
             crossing_device_ids = [crossing.device_id for crossing in output.crossings]
             self._runtime.emit_event(CrossingsFound(crossing_device_ids, [event.device_id for event in output.events]))
-        for summary in output.summaries:
-            self._mark_move(summary)
-            summary.ended_flags = self._flag_history.take_ended_flags(summary)
+        if output.summaries.device_ids:
+            self._mark_moves(output.summaries)
+            self._flag_history.mark_ended_flags(output.summaries)
         self._add_counts(output)
         distribute_items(self._queues.values(), output.liveness, output.frame_parts)
 
@@ -294,8 +303,7 @@ class EdgeFeed:
         def list_clock_flags(time_s: float) -> list[str]:
             return [*skew_flags, "clock_step"] if self._clock.is_repeated(time_s) else skew_flags
 
-        for summary in output.summaries:
-            self._builder.add_summary(summary, output.class_names, list_clock_flags(summary.time_s))
+        self._builder.add_summaries(output.summaries, output.class_names, list_clock_flags)
         for crossing in output.crossings:
             self._builder.add_crossing(crossing, output.class_names, list_clock_flags(crossing.time_s))
         for event in output.events:

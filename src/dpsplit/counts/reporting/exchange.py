@@ -3,16 +3,40 @@
 from typing import NamedTuple
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, field
 from numpy.typing import NDArray
 
 from dpsplit.detector.frames import Boxes
 from dpsplit.detector.spec import ModelSpec
-from dpsplit.protocol.feed_messages import StreamLiveness, ViewState
+from dpsplit.protocol.feed_messages import StreamLiveness
 from dpsplit.protocol.messages import CameraDescription
 from dpsplit.protocol.replay_messages import Segment
 
 TRACK_DTYPE = np.dtype([("track_id", np.int64), ("box", np.float32, 6)])
+# The frames of one stream since its previous summary. They share a minute, a layout and class names.
+STREAM_SUMMARY_DTYPE = np.dtype(
+    [
+        *((name, np.int64) for name in ("incarnation", "session_epoch", "stream_id", "layout_id")),  # as in StreamItem
+        ("minute", np.int64),
+        ("model_version", np.int64),
+        ("time_s", np.float64),
+        ("duration_s", np.float64),
+        ("frame_count", np.int64),
+        ("observed_seconds", np.int64),  # bit i: counting ran during second i of `minute`
+        ("observed_frame_count", np.int64),
+        ("occupancy_count", np.int32),  # its occupancies follow those of the previous summary
+        ("state", np.int8),  # an index into SCENE_STATES
+        ("is_takeover", np.bool_),  # the stream continues another session's, and its tracks are still new
+        ("follows_gap", np.bool_),  # the tracks are new because the video had a gap
+        # The control process sets these.
+        ("starts_move", np.bool_),  # the device's previous frames had another state than `moved`
+        ("is_move_pending", np.bool_),  # no operator has acknowledged the device's last move
+        ("ended_flag_bits", np.int32),  # bit i: the device has now been without FLAGS[i] for FLAG_HOLD_S
+    ],
+    align=True,
+)
+# `total_count` is summed over frames.
+OCCUPANCY_DTYPE = np.dtype([(name, np.int64) for name in ("zone_index", "class_index", "total_count", "max_count")])
 
 
 class Releases(NamedTuple):
@@ -102,29 +126,25 @@ class ObjectEvent(StreamItem):
     second_line_index: int
 
 
-class Occupancy(Struct, array_like=True, gc=False):
-    zone_index: int
-    class_index: int
-    total_count: int  # summed over frames
-    max_count: int
+class Summaries(Struct, gc=False):
+    """Every stream has a summary each second, so summaries travel as arrays, and not as one object each."""
 
+    device_ids: list[str] = []  # by row
+    row_bytes: bytearray = field(default_factory=bytearray)
+    occupancy_bytes: bytearray = field(default_factory=bytearray)
 
-class StreamSummary(StreamItem):
-    """The frames of one stream since its previous summary. They share a minute, a layout and class names."""
+    @property
+    def rows(self) -> NDArray[np.void]:
+        return np.frombuffer(self.row_bytes, STREAM_SUMMARY_DTYPE)
 
-    time_s: float
-    duration_s: float
-    frame_count: int
-    observed_seconds: int  # bit i: counting ran during second i of `minute`
-    observed_frame_count: int
-    occupancies: list[Occupancy]
-    view_state: ViewState
-    is_takeover: bool = False  # the stream continues another session's, and its tracks are still new
-    follows_gap: bool = False  # the tracks are new because the video had a gap
-    # The control process sets these.
-    starts_move: bool = False  # the device's previous frames had another state than `moved`
-    is_move_pending: bool = False  # no operator has acknowledged the device's last move
-    ended_flags: list[str] = []  # which the device has now been without for FLAG_HOLD_S
+    @property
+    def occupancies(self) -> NDArray[np.void]:
+        return np.frombuffer(self.occupancy_bytes, OCCUPANCY_DTYPE)
+
+    def extend(self, other: "Summaries") -> None:
+        self.device_ids += other.device_ids
+        self.row_bytes += other.row_bytes
+        self.occupancy_bytes += other.occupancy_bytes
 
 
 class FeedOutput(Struct):
@@ -133,7 +153,7 @@ class FeedOutput(Struct):
     new_device_ids: list[str]  # whose layouts the worker needs
     class_names: dict[int, tuple[str, ...]]  # by model version
     crossings: list[Crossing]
-    summaries: list[StreamSummary]
+    summaries: Summaries
     liveness: list[StreamLiveness]
     frame_parts: list[bytes]  # encoded FramePart values
     snapshot: list[LatestFrame]

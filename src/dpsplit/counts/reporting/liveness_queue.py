@@ -102,6 +102,7 @@ def distribute_items(
         for part in frame_parts:
             partition_parts[hash_device(decode_message(part, FramePartHeader).device_id) % count].append(part)
         for queue in queues:
-            if queue.partition.count == count:
+            if queue.partition.count == count and queue.partition.index in partition_streams:
                 queue.add_streams(partition_streams[queue.partition.index])
+            if queue.partition.count == count and queue.partition.index in partition_parts:
                 queue.add_frame_parts(partition_parts[queue.partition.index])

@@ -16,7 +16,7 @@ from dpsplit.counts.reporting.exchange import (
     ObjectEvent,
     Releases,
     SegmentJob,
-    StreamSummary,
+    Summaries,
 )
 from dpsplit.counts.reporting.stream_totals import SUMMARY_INTERVAL_S
 from dpsplit.counts.reporting.worker_feed import WorkerFeed
@@ -59,18 +59,18 @@ class SegmentTracker:
         self._feed.start_stream(_SESSION_ID, epoch=1)
         self._feed.run_command(FeedCommand(0.0, [job.layout]))
         outputs = []
-        summaries: list[StreamSummary] = []
+        summaries = Summaries()
         silence_counts = np.cumsum(np.diff(times_s, prepend=times_s[0]) > max(_MAX_SILENCE_S, 3 / job.camera.fps))
         for start, end in _split_rows(is_counted, records["is_sent"], releases.versions, silence_counts):
             self._time_s = float(times_s[start])
             outputs.append(self._take_output())  # it ends the tracks before a silence
             self._run_releases(job, _slice_releases(releases, start, end), times_s[start:end])
             outputs.append(self._take_output())
-            new_summaries = outputs[-2].summaries + outputs[-1].summaries
-            if is_counted[start] and not records["is_sent"][start]:
-                summaries += new_summaries
-            elif releases.sequences[start] >= segment.first_counted_sequence:  # frames lag, so the tail has the last
-                summaries += map(_remove_samples, new_summaries)
+            for output in outputs[-2:]:
+                if is_counted[start] and not records["is_sent"][start]:
+                    summaries.extend(output.summaries)
+                elif releases.sequences[start] >= segment.first_counted_sequence:  # the tail has the last frames
+                    summaries.extend(_remove_samples(output.summaries))
         self._priors[prior_key] = self._feed.copy_prior(_SESSION_ID)
         if len(self._priors) > _MAX_PRIOR_COUNT:
             del self._priors[next(iter(self._priors))]
@@ -84,8 +84,8 @@ class SegmentTracker:
         for dated_item in dated_items:
             dated_item.time_s = float(times_s[dated_item.sequence - segment.start_sequence])
             dated_item.minute = int(dated_item.time_s // 60)
-        for item in (*crossings, *events, *summaries):
-            item.session_epoch = REPLAY_EPOCH
+            dated_item.session_epoch = REPLAY_EPOCH
+        summaries.rows["session_epoch"] = REPLAY_EPOCH
         return FeedOutput([], outputs[-1].class_names, crossings, summaries, [], [], [], events)
 
     def _run_releases(self, job: SegmentJob, releases: Releases, times_s: NDArray[np.float64]) -> None:
@@ -131,12 +131,11 @@ def _select_items(items: list[_Item], job: SegmentJob) -> list[_Item]:
     return [item for item in items if segment.first_counted_sequence <= item.sequence <= segment.last_counted_sequence]
 
 
-def _remove_samples(summary: StreamSummary) -> StreamSummary:
+def _remove_samples(summaries: Summaries) -> Summaries:
     """Another stream may add these frames to the mean occupancy. Seconds and maxima can be stored twice."""
-    summary.observed_frame_count = 0
-    for occupancy in summary.occupancies:
-        occupancy.total_count = 0
-    return summary
+    summaries.rows["observed_frame_count"] = 0
+    summaries.occupancies["total_count"] = 0
+    return summaries
 
 
 def run_tracker(parent: ParentConnection) -> None:

@@ -12,7 +12,14 @@ from numpy.typing import NDArray
 
 from dpsplit.common.compilation import bind_arguments
 from dpsplit.counts.reporting import stream_totals
-from dpsplit.counts.reporting.exchange import TRACK_DTYPE, Crossing, ObjectEvent, Occupancy, StreamSummary
+from dpsplit.counts.reporting.exchange import (
+    OCCUPANCY_DTYPE,
+    STREAM_SUMMARY_DTYPE,
+    TRACK_DTYPE,
+    Crossing,
+    ObjectEvent,
+    Summaries,
+)
 from dpsplit.counts.reporting.session_outcomes import SessionOutcomes
 from dpsplit.counts.reporting.stream_totals import SUMMARY_INTERVAL_S, TAKEOVER_DURATION_S, StreamArrays
 from dpsplit.counts.tracking.compilation import Array
@@ -31,6 +38,7 @@ _MIN_SILENCE_TIMEOUT_S = 2.0
 _SILENCE_TIMEOUT_FRAME_COUNT = 2.5
 _ROW_COUNT = 2**14  # of each kind; when one kind is full, all rows are converted early
 _IDENTIFIER_NAMES = ("device_id", "incarnation", "epoch", "stream_id", "layout_id")  # the first fields of a StreamItem
+_COPIED_SUMMARY_NAMES = set(STREAM_SUMMARY_DTYPE.names or ()) & set(stream_totals.SUMMARY_DTYPE.names or ())
 _LIVENESS_NAMES = (  # the first parameters of `_build_liveness`
     "session_id",
     "time_s",
@@ -74,9 +82,9 @@ def _list_identifiers(streams: list[Stream]) -> Iterator[Iterator[Any]]:
     return (map(operator.attrgetter(name), streams) for name in _IDENTIFIER_NAMES)
 
 
-def _select_live_items(items: Iterable[_Item], streams: list[Stream]) -> list[_Item]:
+def _mark_live_streams(streams: list[Stream]) -> list[bool]:
     """A recording does not say when it was made, so nothing of it is counted."""
-    return [item for item, stream in zip(items, streams, strict=True) if not stream.camera.is_recorded]
+    return [not stream.camera.is_recorded for stream in streams]
 
 
 class StreamTable:
@@ -89,7 +97,7 @@ class StreamTable:
         self.streams: dict[int, Stream] = {}
         self.crossings: list[Crossing] = []
         self.events: list[ObjectEvent] = []
-        self.summaries: list[StreamSummary] = []
+        self.summaries = Summaries()
         self.liveness: list[StreamLiveness] = []
         self.time_s = 0.0
         self.totals = np.zeros(session_count, stream_totals.TOTALS_DTYPE)
@@ -102,7 +110,7 @@ class StreamTable:
                 latest_tracks=np.zeros((session_count, MAX_TRACK_COUNT), TRACK_DTYPE),
                 zone_totals=np.zeros((session_count, MAX_ZONE_COUNT, 1), stream_totals.ZONE_TOTALS_DTYPE),
                 summaries=np.zeros(_ROW_COUNT, stream_totals.SUMMARY_DTYPE),
-                occupancies=np.zeros(_ROW_COUNT, stream_totals.OCCUPANCY_DTYPE),
+                occupancies=np.zeros(_ROW_COUNT, OCCUPANCY_DTYPE),
                 crossings=np.zeros(_ROW_COUNT, stream_totals.CROSSING_DTYPE),
                 events=np.zeros(_ROW_COUNT, stream_totals.EVENT_DTYPE),
                 row_counts=np.zeros(1, stream_totals.ROW_COUNTS_DTYPE),
@@ -189,22 +197,25 @@ class StreamTable:
         streams = [self.streams[session_id] for session_id in session_ids]
         *identifiers, stream_ids, layout_ids = _list_identifiers(streams)
         items = map(item_type, *identifiers, map(operator.xor, stream_ids, gap_counts), layout_ids, *columns)
-        return _select_live_items(items, streams)
+        return list(itertools.compress(items, _mark_live_streams(streams)))
 
     def _convert_summaries(self, rows: NDArray[np.void], occupancy_rows: NDArray[np.void]) -> None:
-        """Passing columns to `map` takes a fifth of the time of a loop over the rows."""
         streams = [self.streams[session_id] for session_id in rows["session_id"].tolist()]
-        occupancies = list(map(Occupancy, *_list_columns(occupancy_rows, Occupancy.__struct_fields__)))
-        summaries = map(
-            StreamSummary,
-            *_list_identifiers(streams),
-            *_list_columns(rows, ("minute", "model_version", "time_s", "duration_s", "frame_count")),
-            *_list_columns(rows, ("observed_seconds", "observed_frame_count")),
-            [occupancies[start:end] for start, end in itertools.pairwise([0, *rows["occupancy_end"].tolist()])],
-            [_VIEW_STATES[state] for state in rows["state"].tolist()],
-            *_list_columns(rows, ("is_takeover", "follows_gap")),
+        device_ids, *identifiers = _list_identifiers(streams)
+        summary_rows = np.zeros(len(rows), STREAM_SUMMARY_DTYPE)
+        for name, values in zip(STREAM_SUMMARY_DTYPE.names or (), identifiers, strict=False):
+            summary_rows[name] = np.fromiter(values, np.int64, len(rows))
+        for name in _COPIED_SUMMARY_NAMES:
+            summary_rows[name] = rows[name]
+        summary_rows["occupancy_count"] = np.diff(rows["occupancy_end"], prepend=0)
+        is_live = np.array(_mark_live_streams(streams))
+        self.summaries.extend(
+            Summaries(
+                list(itertools.compress(device_ids, is_live.tolist())),
+                bytearray(summary_rows.compress(is_live).data),
+                bytearray(occupancy_rows.compress(is_live.repeat(summary_rows["occupancy_count"])).data),
+            )
         )
-        self.summaries += _select_live_items(summaries, streams)
         indexes = rows["has_liveness"].nonzero()[0]
         session_ids = rows["session_id"][indexes]
         self.liveness += map(

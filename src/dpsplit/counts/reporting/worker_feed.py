@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from dpsplit.common.compilation import bind_arguments
 from dpsplit.counts.reporting import feed_kernel, recent_replies
-from dpsplit.counts.reporting.exchange import FeedCommand, FeedOutput, LatestFrame, LayoutUpdate, Releases
+from dpsplit.counts.reporting.exchange import FeedCommand, FeedOutput, LatestFrame, LayoutUpdate, Releases, Summaries
 from dpsplit.counts.reporting.feed_kernel import NO_SEQUENCE
 from dpsplit.counts.reporting.stream_table import Stream, StreamTable
 from dpsplit.counts.reporting.watched_cameras import CONVERSION_ROW_COUNT, WatchedCameras
@@ -198,7 +198,9 @@ class WorkerFeed:
             events=table.events,
         )
         table.events = []
-        table.crossings, table.summaries, table.liveness = [], [], []
+        table.crossings = []
+        table.summaries = Summaries()
+        table.liveness = []
         return encode_message(output)
 
     def end_summaries(self) -> None:
