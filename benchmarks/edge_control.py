@@ -43,7 +43,7 @@ from edge_load.generator import WARMUP_S, run_trial
 from edge_load.workload import LAYOUT, build_workload
 
 ANNOUNCEMENT_INTERVAL_S = 2.0
-HEALTH_INTERVAL_S = 2.0
+MAX_HEALTH_POLLS_PER_S = 16
 REPORT_MARGIN_S = 0.03
 MAX_REPORT_WAIT_S = 0.6
 MAX_OFFSET_COUNT = 32
@@ -58,6 +58,7 @@ class FeedStandIn:
         self._offsets_s = {name: random.gauss(0, 0.001) for name in peer_names[:MAX_OFFSET_COUNT]}
         self._watched_ids = list(filter(self._partition.has_device, watched_ids))
         self._layout = encode_message(LAYOUT)
+        self._health_interval_s = 1 + len(peer_names) // MAX_HEALTH_POLLS_PER_S
         self._supplied_ids: set[str] = set()
         self.call_count = 0
         self.crossing_count = 0
@@ -97,7 +98,7 @@ class FeedStandIn:
 
     async def _check_health(self) -> None:
         while True:
-            await asyncio.sleep(HEALTH_INTERVAL_S * random.uniform(0.9, 1.1))
+            await asyncio.sleep(self._health_interval_s * random.uniform(0.9, 1.1))
             await self._runtime.client.call_method(self._edge, GET_HEALTH, Empty(), timeout_s=30)
             self.call_count += 1
 

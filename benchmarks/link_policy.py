@@ -18,6 +18,7 @@ sys.path.append(str(Path(__file__).parents[1]))
 from tests.support.virtual_fleet import FPS, Link, run_virtual_fleet
 
 TRACE_INTERVAL_S = 0.2
+MEAN_PAUSE_S = 0.03  # at half of the time
 
 
 def summarize_run(fleet, start_s, cameras=None):
@@ -139,6 +140,51 @@ async def slow_down_host(fleet, options):
     return summarize_run(fleet, start_s, district) | {"utilizations": utilizations, "after_10_s": later_percent}
 
 
+async def pause_edges(fleet, options, first_fraction, other_fraction):
+    """For 2 minutes, hypervisors withhold these fractions of the first edge's time and of the others', in pauses."""
+    (district, *_) = await fleet.start_districts(
+        [options.district_size] * options.edge_count,
+        capacity=3 * options.district_size,
+        create_link=lambda: Link(0.03, 0.05),
+    )
+    start_s = fleet.now_s
+    fractions = [first_fraction] + [other_fraction] * (options.edge_count - 1)
+    tasks = [
+        asyncio.create_task(edge.pause_repeatedly(fraction, MEAN_PAUSE_S * (0.5 + fraction)))
+        for edge, fraction in zip(fleet.edges, fractions, strict=True)
+    ]
+    await asyncio.sleep(120)
+    for task in tasks:
+        task.cancel()
+    return summarize_run(fleet, start_s) | {
+        "first_district_percent_by_20_s": [
+            round(100 * fleet.measure_on_time_fraction(start_s + offset_s, start_s + offset_s + 20, district), 2)
+            for offset_s in range(0, 120, 20)
+        ]
+    }
+
+
+async def delay_edge(fleet, options):
+    """Round trips to one edge take 100 ms longer. A sixth of the cameras also read their replies late."""
+    (district, *_) = await fleet.start_districts(
+        [4 * options.district_size] + [1] * 5, capacity=8 * options.district_size
+    )
+    start_s = fleet.now_s
+    for index, camera in enumerate(district):
+        camera.network.get_delay_s = lambda edge, time_s, index=index: (
+            0.1 * (edge is fleet.edges[0]) + 0.1 * (index % 6 == 0 and int(time_s * 10 + index) % 3 == 0)
+        )
+    await asyncio.sleep(40)
+    times_s = sorted(
+        min([time_s for time_s in item.move_times_s if time_s > start_s] or [math.inf]) for item in district
+    )
+    return summarize_run(fleet, start_s, district) | {
+        "moved_50_95_100_percent_s": [
+            round(times_s[int(share * (len(times_s) - 1))] - start_s, 1) for share in (0.5, 0.95, 1)
+        ]
+    }
+
+
 async def run_crash_loop(fleet, options):
     """For 5 minutes, an edge runs for 12 s and is down for 6."""
     (district, *_) = await fleet.start_districts([options.district_size] * 6, capacity=3 * options.district_size)
@@ -241,6 +287,9 @@ CASES = {
     "fifth_late": (delay_fleet, 0.049),
     "stall": (stall_cameras,),
     "slow_host": (slow_down_host,),
+    "slow_network": (delay_edge,),
+    "one_edge_pauses": (pause_edges, 0.4, 0.1),
+    "all_edges_pause": (pause_edges, 0.4, 0.4),
     "crash_loop": (run_crash_loop,),
     "link_outage": (cut_links,),
     "power_loss": (restart_edges,),

@@ -103,6 +103,22 @@ def test_edges_that_stall_in_turn_move_a_camera_ever_less_often():
     run_virtual_fleet(run_scenario)
 
 
+@pytest.mark.parametrize(("pausing_count", "expected_camera_count"), [(1, 0), (4, 3)])
+def test_edge_loses_its_cameras_only_while_it_pauses_more_than_the_others(pausing_count, expected_camera_count):
+    async def run_scenario(fleet):
+        await fleet.start_districts([3, 1, 1, 1], capacity=20)
+        tasks = [asyncio.create_task(edge.pause_repeatedly(0.4, 0.027)) for edge in fleet.edges[:pausing_count]]
+        await asyncio.sleep(25)
+        assert fleet.edges[0].camera_count == expected_camera_count
+        assert bool(fleet.reason_counts["offer"] + fleet.departure_counts[None]) == (pausing_count == 1)
+        for task in tasks:
+            task.cancel()
+        await asyncio.sleep(70)
+        assert fleet.edges[0].camera_count == 3
+
+    run_virtual_fleet(run_scenario)
+
+
 def test_host_with_a_hidden_queue_sheds_load_and_does_not_take_it_back():
     async def run_scenario(fleet):
         await fleet.start_districts([30, 4, 4], capacity=80)
@@ -290,5 +306,18 @@ def test_all_cameras_leave_a_slow_network_within_9_s_and_open_two_sessions_at_mo
             camera.network.get_delay_s = lambda edge, time_s: 0.1 * (edge is fleet.edges[0])
         await asyncio.sleep(60)
         assert fleet.measure_on_time_fraction(start_s + 9) == 1 and fleet.opened_count <= 2 * len(district)
+
+    run_virtual_fleet(run_scenario)
+
+
+def test_cameras_that_are_often_late_by_themselves_also_leave_a_slow_network():
+    async def run_scenario(fleet):
+        await fleet.start_districts([8, 1, 1], capacity=40)
+        for camera in fleet.cameras:
+            camera.network.get_delay_s = lambda edge, time_s: (
+                0.15 * (edge is fleet.edges[0]) + 0.1 * (int(time_s * 10) % 3 == 0)
+            )
+        await asyncio.sleep(14)
+        assert fleet.edges[0].camera_count == 0
 
     run_virtual_fleet(run_scenario)

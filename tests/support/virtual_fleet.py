@@ -16,6 +16,8 @@ import statistics
 from types import SimpleNamespace
 from unittest import mock
 
+import numpy as np
+
 from dpsplit.common.errors import NoSpareCapacityError, UnavailableError
 from dpsplit.common.tasks import sleep_until_tick
 from dpsplit.configuration.endpoints import EdgeEndpoint
@@ -30,7 +32,16 @@ from dpsplit.edge.worker_state import WorkerState
 from dpsplit.privacy.guarantees import compute_limits
 from dpsplit.privacy.profiles import get_profile
 from dpsplit.protocol.budget_messages import ReserveBudgetResponse
-from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, EdgeState, Kind, ReplyHeader, RequestHeader, Status
+from dpsplit.protocol.datagrams import (
+    MAX_EDGE_LATENCY_MS,
+    REPLY_STRUCT,
+    REQUEST_STRUCT,
+    EdgeState,
+    Kind,
+    ReplyHeader,
+    RequestHeader,
+    Status,
+)
 from dpsplit.protocol.edge_messages import ANNOUNCE_EDGE
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import GET_CALL_KEY
@@ -87,7 +98,7 @@ class Edge:
         self.is_stalling = False
         self.handshake_duration_s = 0
         self.sessions = {}
-        self._busy_until_s = self._host_busy_until_s = self._calls_end_s = 0
+        self._busy_until_s = self._host_busy_until_s = self._calls_end_s = self._paused_until_s = 0
         self.start()
 
     def start(self):
@@ -104,7 +115,8 @@ class Edge:
             fleet=SimpleNamespace(get_endpoints=lambda role: [None], primary_accountants=[None]),
             configuration=SimpleNamespace(rounds=SimpleNamespace(interval_s=600)),
         )
-        pool = SimpleNamespace(list_serving_workers=lambda: [self._worker])
+        self._statistics = SimpleNamespace(latency_counts=np.zeros(MAX_EDGE_LATENCY_MS + 1, np.int64))
+        pool = SimpleNamespace(list_serving_workers=lambda: [self._worker], statistics=self._statistics)
         self._balancer = Balancer(runtime, pool, SimpleNamespace(latest_version=1))
         self._tasks = [asyncio.create_task(self._collect_reports()), asyncio.create_task(self._run_balancer())]
 
@@ -112,6 +124,14 @@ class Edge:
         self.is_alive = False
         for task in self._tasks:
             task.cancel()
+
+    async def pause_repeatedly(self, stolen_fraction, mean_pause_s):
+        """Pauses and the times between them are exponentially distributed."""
+        while True:
+            await asyncio.sleep(random.expovariate(stolen_fraction / (1 - stolen_fraction) / mean_pause_s))
+            pause_s = random.expovariate(1 / mean_pause_s)
+            self._paused_until_s = self._fleet.now_s + pause_s
+            await asyncio.sleep(pause_s)
 
     @property
     def camera_count(self):
@@ -154,7 +174,7 @@ class Edge:
         session.is_standby &= not header.session_epoch
         session.is_open = header.kind != Kind.CLOSE
         status = Status.OK
-        latency_s = random.uniform(0, _BATCH_WAIT_S)
+        latency_s = random.uniform(0, _BATCH_WAIT_S) + max(0, self._paused_until_s - now_s)
         if header.kind == Kind.RELEASE:
             session.late_percent = header.late_percent
             # Scaled down, a worker's time per frame is long. Only the work that a burst leaves waiting counts.
@@ -170,7 +190,9 @@ class Edge:
         state = EdgeState.OPEN if advertisement.has_spare_capacity else EdgeState.FULL
         state = EdgeState.SHEDDING if session.id in advertisement.target_keys else state
         state = EdgeState.STOPPING if self.is_stopping else state
-        fields = header.kind, header.sequence, status, int(latency_s * 1000), _GRANTED_TOTAL, 1, 0, state, 0, 0
+        latency_ms = min(int(latency_s * 1000), MAX_EDGE_LATENCY_MS)
+        self._statistics.latency_counts[latency_ms] += header.kind == Kind.RELEASE and status == Status.OK
+        fields = header.kind, header.sequence, status, latency_ms, _GRANTED_TOTAL, 1, 0, state, 0, 0
         return host_delay_s + latency_s, REPLY_STRUCT.pack(*ReplyHeader(*fields, offered_key))
 
     def _set_advertisement(self, command):

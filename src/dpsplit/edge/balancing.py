@@ -19,6 +19,7 @@ from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.edge.host_limit import HostLimit
 from dpsplit.edge.model_cache import ModelCache
 from dpsplit.edge.move_planner import LoadLimit, MovePlanner, MoveReason, WorkerLoad
+from dpsplit.edge.stall_limit import StallLimit
 from dpsplit.edge.worker_pool import REPORT_INTERVAL_S, WorkerPool
 from dpsplit.edge.worker_state import WorkerState
 from dpsplit.protocol.edge_messages import ANNOUNCE_EDGE, LIST_EDGES, LISTING_LIFETIME_S, EdgeListing
@@ -58,6 +59,7 @@ class Balancer:
         self._peers: dict[str, tuple[float, EdgeListing]] = {}  # by name, with the time of the announcement
         self._load_limit = LoadLimit()
         self._host_limit = HostLimit()
+        self._stall_limit = StallLimit()
         self.planner = MovePlanner()
         self._is_stopping = False
         self.handlers: Handlers = {LIST_EDGES: self._list_edges}
@@ -87,7 +89,7 @@ class Balancer:
         frame_rate = sum(worker.planned_frame_rate for worker in workers)
         max_frame_rate = sum(worker.report.max_frame_rate for worker in workers)
         now_s = time.monotonic()
-        spare_rate = min(spare_rate, max(0.0, self._host_limit.compute_spare_frame_rate(frame_rate, now_s)))
+        spare_rate = min(spare_rate, max(0.0, self._find_host_spare_rate(frame_rate)[0]))
         return int(min(spare_rate, self._load_limit.compute_max_spare_rate(frame_rate, max_frame_rate, now_s)))
 
     async def hand_over_devices(self) -> None:
@@ -117,6 +119,12 @@ class Balancer:
             if now_s < announced_at_s + max_age_s
         ]
 
+    def _find_host_spare_rate(self, frame_rate: float) -> tuple[float, MoveReason]:
+        return min(
+            (self._host_limit.compute_spare_frame_rate(frame_rate, time.monotonic()), MoveReason.HOST_LIMIT),
+            (self._stall_limit.compute_spare_frame_rate(frame_rate), MoveReason.SLOW_WORKER),
+        )
+
     def _find_spare_rates(self, workers: list[WorkerState]) -> list[tuple[float, MoveReason]]:
         """Return each worker's spare frames/s, and the reason in case that is negative.
 
@@ -126,11 +134,11 @@ class Balancer:
         if self.is_outdated():
             return [(-report.frame_rate, MoveReason.OUTDATED_MODEL) for report in reports]
         frame_rate = sum(report.frame_rate for report in reports)
-        host_rate = self._host_limit.compute_spare_frame_rate(frame_rate, time.monotonic())
+        host_rate, host_reason = self._find_host_spare_rate(frame_rate)
         rates = []
         for report in reports:
             if host_rate < 0 and host_rate * report.frame_rate / frame_rate < report.spare_frame_rate:
-                rates.append((host_rate * report.frame_rate / frame_rate, MoveReason.HOST_LIMIT))
+                rates.append((host_rate * report.frame_rate / frame_rate, host_reason))
             else:
                 rates.append((report.spare_frame_rate, MoveReason.SLOW_WORKER if report.slowness else MoveReason.LOAD))
         return rates
@@ -154,6 +162,7 @@ class Balancer:
             late_percent=late_percent_sum // statement_count if statement_count >= _MIN_STATEMENT_COUNT else 0,
             mean_late_percent=mean_late_percent if statement_count >= _MIN_MEAN_STATEMENT_COUNT else 0.0,
             guest_count=sum(report.other_district_session_count for report in reports),
+            stall_percent=self._stall_limit.stall_percent,
         )
 
     async def _announce_edge(self, accountant: Endpoint) -> None:
@@ -226,5 +235,11 @@ class Balancer:
             peers = self._list_peers(_MAX_OFFER_AGE_S)
             self._load_limit.observe_listings(own, peers, time.monotonic())
             self._host_limit.observe_listings(own, peers, time.monotonic())
+            self._stall_limit.observe_latencies(
+                self._pool.statistics.latency_counts,
+                time.monotonic(),
+                is_overloaded=any(worker.report.spare_frame_rate < 0 for worker in workers),
+            )
+            self._stall_limit.observe_listings(peers)
             for worker, command in zip(workers, planner.plan_moves(own, peers, loads, time.monotonic()), strict=True):
                 worker.client.send_command(command)

@@ -55,6 +55,7 @@ class EdgeListing(Struct, frozen=True, array_like=True):
     late_percent: Count = 0  # the median of what its devices state
     mean_late_percent: Annotated[float, Meta(ge=0, le=255)] = 0.0  # the same as a mean, or 0 with few devices
     guest_count: Count = 0  # its devices whose home is another edge
+    stall_percent: Annotated[float, Meta(ge=0, le=100)] = 0.0  # edge/stall_limit.py describes it
     age_ms: Count = 0  # since the announcement; the accountant sets it
 
 

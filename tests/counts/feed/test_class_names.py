@@ -3,9 +3,9 @@
 import msgspec
 import numpy as np
 import pytest
-from tests.counts.feed import test_state
 
 from dpsplit.counts.feed import database
+from tests.counts.feed import test_state
 from tests.counts.feed.test_observed_time import Pipeline
 from tests.support.feed import FPS, SPEC, build_boxes
 from tests.support.open_bugs import OpenBugError, expect_open_bug

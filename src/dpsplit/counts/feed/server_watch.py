@@ -20,7 +20,8 @@ from dpsplit.transport.rpc_client import ReplicaClient
 from dpsplit.transport.runtime import Runtime
 
 _POLL_INTERVAL_S = 1
-_MAX_EDGE_POLLS_PER_S = 40  # of the edges that supply their reports, which shows that they run
+# For the edges that supply their reports, which shows that they run, and likewise for the answering feed services.
+_MAX_POLLS_PER_S = 16
 _LIST_INTERVAL_S = 2
 _LIST_TIMEOUT_S = 1
 _OUTDATED_POLL_COUNT = 10  # between reads of a list of outdated cameras whose length is unchanged
@@ -96,6 +97,8 @@ async def _watch_server(
             return
         await asyncio.sleep(_POLL_INTERVAL_S)
         if role is Role.EDGE and not failure_count:
-            for _ in range((len(catch_up.list_edge_names()) - 1) // _MAX_EDGE_POLLS_PER_S):
+            for _ in range((len(catch_up.list_edge_names()) - 1) // _MAX_POLLS_PER_S):
                 if catch_up.is_edge_on_schedule(name):
                     await asyncio.sleep(_POLL_INTERVAL_S)
+        elif role is Role.FEED and not failure_count:
+            await asyncio.sleep((len(runtime.fleet.get_endpoints(role)) - 1) // _MAX_POLLS_PER_S * _POLL_INTERVAL_S)

@@ -52,8 +52,9 @@ _FLUSH_DURATION_S = COUNT_REPORT_INTERVAL_S + 3 * REPORT_INTERVAL_S
 _MAX_MOVE_DURATION_S = 72
 _MAX_CROSSING_DELAY_S = 1.8  # from a release to its report; counts are current within 2 s
 _MAX_EXPECTED_WRITE_DURATION_S = 0.1
-# With several partitions, a service gets nothing urgent in most intervals. A changed line waits this long at most.
-_MAX_SKIPPED_LIVENESS_COUNT = 2
+# With several partitions, a service gets nothing urgent in most intervals. Each doubling of the partitions lets the
+# edge skip one more report in a row, up to this many. A changed line waits for those.
+_MAX_SKIPPED_LIVENESS_COUNT = 3
 _MAX_LAYOUTS_AGE_S = 1e9  # that of an edge without layouts
 _LAYOUT_DELAY_S = 2.0  # from a request for a layout to the answer that has it, if the camera has one
 _EMPTY_LAYOUT = encode_message(CameraLayout())
@@ -379,7 +380,7 @@ class EdgeFeed:
                 subscription.add_devices(report.layout_checksums)
                 self._release_source(endpoint)
             await asyncio.sleep(sent_at_s + REPORT_INTERVAL_S - time.monotonic())
-            for _ in range(_MAX_SKIPPED_LIVENESS_COUNT if subscription.partition != ALL_CAMERAS else 0):
+            for _ in range(min(subscription.partition.count.bit_length() - 1, _MAX_SKIPPED_LIVENESS_COUNT)):
                 if not (subscription.unsent_ids or queue.is_urgent()):
                     await asyncio.sleep(REPORT_INTERVAL_S)
 

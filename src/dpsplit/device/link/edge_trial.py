@@ -23,6 +23,8 @@ from msgspec import Struct
 
 # Of two timely replies, one is better if it is earlier by this much.
 _MIN_ADVANTAGE_S = 0.02
+# Of two late replies, one is better if it is earlier by this much, which exceeds the usual jitter.
+_MIN_LATE_ADVANTAGE_S = 0.07
 _LOSS_SCORE = -3.0
 # The standby has lost the trial below this score.
 _MIN_SCORE = -0.5
@@ -137,7 +139,8 @@ class Trial:
         if standby_s == math.inf or (is_late and is_slower):
             return _LOSS_SCORE
         # In the other states the device has a reason to leave, so any edge will do that costs it no deadline.
-        if self.state is State.LATE and (is_late or is_slower):
+        is_much_faster = primary_s > standby_s + _MIN_LATE_ADVANTAGE_S
+        if self.state is State.LATE and ((is_late and not is_much_faster) or is_slower):
             return _LOSS_SCORE
         is_better = primary_s > standby_s + _MIN_ADVANTAGE_S or (primary_s > deadline_s and not is_late)
         return 1 if is_better else self.rules.tie_score
