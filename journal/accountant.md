@@ -72,16 +72,8 @@ One run each, on etcd, with a load average above 100 on 32 cores.
 | `budget show`, `status` | 2.3 |
 | `revoke` of one device, `offloading stop` | 1.0 to 1.3 |
 
-## Details that left the manual
+## Enrolment files and renewals
 
-These describe commit 9908dcd4.
+An enrolment file has at most 1,000 columns, and lines of 64 KiB. An existing account keeps its budgets, so `enroll sign` names such devices, and refuses a stricter profile until `dpsplit budget raise NAME --profile` has set it.
 
-### Enrolment (operations.md)
-
-`dpsplit enroll sign requests/ --csv fleet.csv --output-dir bundles/` signs the devices in the column `device_id`. The optional columns `profile`, `fps`, `hours_per_day`, `lifetime_years`, `feature_epsilon` and `training_rho` override those options. Other columns become labels, or are refused if they look like a misspelled option. The file is UTF-8, separated by commas, semicolons or tabs, with at most 64 MiB, 1,048,576 lines of 64 KiB, 1,000 columns and 50,000 distinct budgets.
-
-These options and columns size the budgets. A device releases by the `fleet.fps` of its own configuration, and by the stricter of its own `privacy.profile` and its enrolled one, which it learns at each start. A camera that still runs release 0.3 obeys only its own file. An existing account keeps its budgets, also with `--replace`, so the command names such devices, and refuses a stricter profile until `dpsplit budget raise NAME --profile` has set it.
-
-### Renewal (operations.md)
-
-A certificate lasts six years, which covers a default budget, and `dpsplit status` warns 60 days ahead. For operators and monitors that have made no call in the last day, it does so on the machine that holds `authority/` or their credentials. Renewal needs no running server, skips the keys that this machine knows to be revoked, works after an expiry, and applies from a process's next start. Edges and accountants refuse a device whose certificate has expired.
+A renewal skips the keys that its machine knows to be revoked. No server sees the certificate of an operator or a monitor that has made no call in the last day, so `status` warns of its expiry only on the machine that holds `authority/` or those credentials.

@@ -36,13 +36,9 @@ disk and no memory. An extra for them would save about a quarter of the 415 MB. 
 libraries (62 MB), ONNX Runtime (64 MB) and NumPy (71 MB). Extras can only add to a plain installation, and a plain
 installation has to run the demo, with its report. A quarter of the disk space does not justify a second distribution.
 
-## Details that left the manual
+## Estimates for four processors
 
-These describe commit 9908dcd4.
-
-### Estimates for ARM (boards.md)
-
-These are the millions of ARM64 instructions per frame of that stream, counted under QEMU with a Cortex-A53's instruction set:
+These are the millions of ARM64 instructions per frame of 640 x 360 H.264, counted under QEMU with a Cortex-A53's instruction set:
 
 | Work | Large network | Small network | Frame without the network |
 | --- | --- | --- | --- |
@@ -51,12 +47,11 @@ These are the millions of ARM64 instructions per frame of that stream, counted u
 
 The small network's count is that of another architecture with the same number of multiplications. On x86, their times are within 5%.
 
-The next table is an **estimate** for one core, and may be wrong by a factor of two. A network's time follows from the int8 rate in ncnn's published benchmark of
-MobileNet. The rest follows from the instructions above, an assumed 3 million for the stream and the link, and an assumed instruction rate.
+[The manual's estimates](../docs/boards.md#estimates-for-arm) take a network's time from the int8 rate in ncnn's published benchmark of MobileNet. The rest follows from the instructions above, an assumed 3 million for the stream and the link, and an assumed instruction rate.
 
-| Core | Int8 GMAC/s | Assumed instructions/ns | Large, ms per frame | Small, ms per frame | At 15 frames/s it carries |
-| --- | --- | --- | --- | --- | --- |
-| Cortex-A53 (Raspberry Pi 3) | 3.1 | 0.7 | 150 | 36 | The small network, with little of the deadline left for a long round trip |
-| Cortex-A55 (RK3568) | 7.6 | 1.4 | 63 | 16 | The small network |
-| Cortex-A72 (Raspberry Pi 4) | 6.7 | 1.5 | 69 | 17 | The small network |
-| Cortex-A76 (Raspberry Pi 5) | 39 | 4.3 | 14 | 4 | The large network, or several cameras with the small one |
+| Core | Int8 GMAC/s | Assumed instructions/ns |
+| --- | --- | --- |
+| Cortex-A53 | 3.1 | 0.7 |
+| Cortex-A55 | 7.6 | 1.4 |
+| Cortex-A72 | 6.7 | 1.5 |
+| Cortex-A76 | 39 | 4.3 |

@@ -13,13 +13,3 @@ The history ties the tables to the weights. The large network's digest is the SH
 The digest is that of one network, so a new small network leaves the large one's record valid. It covers the trained coefficients, so the first round's version has no rates until someone audits it. It does not cover the graphs or the emission's code: the informed attackers' rows predate the measures for near boxes, and the record says so.
 
 A camera states its number of masks with its settings. The account keeps the fewest of any run, as it keeps the weakest epsilon, so a mask that was added later does not hide the runs without one.
-
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### Reports and metrics (control-room.md)
-
-`dpsplit privacy-report --output FILE.html` writes a report for a data protection officer. It keeps apart what is proved, enforced, measured and not protected, and lists the spend, the frozen spend of earlier releases, and the operators' actions. Each camera counts with the weakest settings that it has ever reported, and is listed with its number of masks. The spend, here as on the page and in `dpsplit status`, covers every camera that has ever run, revoked ones included.
-
-The report gives the audit's identification rates only for the exact weights and the profile on which they were measured, and says *Not measured* otherwise. dpsplit includes those of the packaged networks with `balanced`. For a trained version or another profile, audit each network:

@@ -23,18 +23,4 @@ at most the budget over the remaining uploads, 0.0625 by default, and five hours
 interval, and now trusts its plan too. Features are charged at the cap for every frame up to `--max-fps`: a file's timestamps, which fill the
 token bucket, can run four times as fast as the clock.
 
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### Budgets (operations.md)
-
-A raise weakens the lifetime guarantee and cannot be undone, so the command lists what will change and asks; `--yes` answers for a script. It stops if another command has changed one of those budgets meanwhile. A longer lifetime keeps each camera's own budget per frame. `--all` leaves out cameras that are exhausted, and those whose total an operator chose with `--feature-epsilon` or lowered with `--training-rho`. Name those, or list them with `--csv`. Only named cameras can get another `--profile`, `--fps` or `--hours-per-day`. `--profile` alone keeps the totals, and applies from the next start of the camera.
-
-### Cameras of an earlier release (operations.md)
-
-Releases 0.1 and 0.2 counted features in rho, for a face-sized region. That ledger is frozen: `budget show` and the privacy report still list it, and nothing is converted. Such a camera has the state `closed`, and gives local results until you open its new budget:
-
-The command prints the old and the new guarantees side by side, and asks. A running camera starts to offload within 30 s.
-
-Training budgets and the frame limits of video files carry over, whatever a `training_rho` column says. An earlier release recorded no operating hours, so forecasts and raises spread the planned frames over `fleet.lifetime_years`. If a camera was planned for a shorter lifetime, raise it by name with its `--fps` and `--hours-per-day`.
+**Raises.** A raise stops if another command has changed one of its budgets meanwhile. A longer lifetime keeps each camera's own budget per frame. Only named cameras can get another `--profile`, `--fps` or `--hours-per-day`.

@@ -124,39 +124,14 @@ Commit 1d99da1d and the released one, alternately, three runs each on an idle ma
 
 None of the 2,025 new results was late. Beside 110 ms the median is 25 to 32 ms, against a goal of 25. Both processes together took 12.2 to 15.4 ms of CPU per frame, against 14.8 to 18.5, and 400 MiB against 280, which is Numba.
 
-## Details that left the manual
+## Constants of the finished path
 
-These describe commit 9908dcd4.
-
-### One frame (architecture.md)
-
-A camera's first process detects each frame as soon as it arrives, and passes a few jittered boxes to the second, the *link*. The link holds the sockets and timers, so nothing that a server can time waits on a picture. In each slot it takes the boxes that are there, hides them among decoys, and sends the result: a *release*. Slots are planned from the source's timestamps, and end 3 s after its last frame. The first process labels each result by one deadline, from the frame's first byte. One pair of processes can run several cameras.
-
-The link has real-time priority where that can be granted. A wait for a core or for its caches could still reveal how busy the first process is, so the link delays its wake-ups at random: by up to 0.5 ms with that priority, 2 ms without it, and 40 ms for TCP events. If the link stalls, live frames still get local results within their deadline, a file waits, and the device exits after 60 s.
-
-An edge's control process assigns each session to a worker process, and fills each worker to a third of its capacity before the next. A worker decrypts, checks, tracks and counts a batch of releases every 4 ms, in one compiled pass per stage. Its *head* is a filter with a state per session, which a repeated or reordered release does not change, and which continues under a new version with the same classes. A worker serves timely releases first, and late ones for the feed. A repeatedly refused device releases as few as one frame in five, and spends nothing on the others. A standby session with a second edge takes over from a dead or slow one.
-
-A second or more of releases that no edge has served is a *gap*. The camera cuts it into *segments* of 30 s, each with 10 s before it in which tracks form, and replays them over TLS when its edge's replies invite it. A child of the edge's control process tracks a segment at its releases' own times. The session counts again 3 s after a gap, and the segment until then. A feed service stores each range of sequences once.
-
-### Results (cameras.md)
-
-`--feed-output` has what the servers learn, with one line for each frame that reached the feed: `frame_index`, `model_version`, the `epsilon` of its release, the reply's `boxes`, and the smoothed `tracks`, each with a `track_id`. Lines are in the order of release, so those after a lost release wait for up to 3.5 s; a frame that is later still is written when it arrives. Frames outlast a feed outage of up to 20 s. The device starts to offload once the edges forward its frames, or after 5 s.
-
-A later result is never `offloaded`: the label is decided just before the line is written or the call returns, with 1.5 ms left for the reader. Without a reply, the local result starts 2 to 14 ms before the deadline, by the delays that the board's timers have shown, but not before a camera's replies are expected. A frame whose reply is late still enters the feed and its counts.
-
-| `reason` | Meaning |
+| Subject | Value |
 | --- | --- |
-| `repeated_frame` | An earlier run or RTSP connection may have released it; runs reserve 20 s of a file ahead |
-
-### Slots (cameras.md)
-
-| Situation | What the device does |
-| --- | --- |
-| A long round trip | The wait covers all but one of the last 300 frames, as far as 95% of the results stay on time. A keyframe's release has the previous frame's boxes, moved by template matching, so that the other frames need not wait for its network. Its own result has the network's boxes. |
-| A short round trip | The wait grows by up to 25 ms, and covers late keyframes too, so that fewer frames miss. |
-| The camera's clock drifts | The slots follow it, and learn its rate. A clock that is 20% slow needs about half a minute. |
-| The timestamps jump, or the clock has drifted during an outage | The frames take the nearest slots, and the slots then move to them. |
-
-Each correction takes the place of one box in about two releases, and needs a device that is offloading.
-
-About 0.2% of the frames missed their slot. A machine whose other work shares the device's core has less margin.
+| The link's wake-ups | A wait for a core or its caches could reveal how busy the camera's process is. So they are delayed at random: by up to 0.5 ms with real-time priority, 2 ms without it, and 40 ms for TCP events. |
+| The wait behind a long round trip | It covers all but one of the last 300 frames, as far as 95% of the results stay on time. |
+| Behind a short one | It grows by up to 25 ms, and covers late keyframes too. |
+| A correction | It takes the place of one box in about two releases, and needs a device that is offloading. |
+| A local result | Without a reply it starts 2 to 14 ms before the deadline, by the delays that the board's timers have shown. |
+| `--feed-output` | Lines after a lost release wait for up to 3.5 s, and frames outlast a feed outage of 20 s. The device starts to offload once the edges forward its frames, or after 5 s. |
+| A file | A run reserves 20 s of it ahead, which a later run labels `repeated_frame`. |

@@ -34,16 +34,6 @@ fleet's counts.
 Left as it is: `budget plan` and `privacy-report` spend 2.5 s on the bounds for a plate and a whole frame, and `budget plan` takes
 11 s with `--region-size 180`. Importing aiohttp, NumPy and pydantic is half of a small command's time.
 
-## Details that left the manual
+## At 0.4.0
 
-These describe commit 9908dcd4.
-
-### Commands and rounds (performance.md)
-
-| Command | Seconds |
-| --- | --- |
-| `revoke` of all devices | 6 |
-| `counts --csv`, for 1.8 million rows | 13 |
-| `backup` and `restore`, with an hour of the fleet's counts | 14–15 |
-
-`benchmarks/round_cost.py` commits 40,000 uploads of 22,792 values 3.4 s after the close, on SQLite. Aggregating 210 uploads takes the servers 2.0 CPU seconds, against 154 for Flower's SecAgg+, which needs no second party (one run, four shared cores). An upload has 155 kB. Cameras has a device's cost.
+With 40,000 cameras, `revoke` of all devices took 6 s, and `counts --csv` 13 s for 1.8 million rows. [Performance](../docs/performance.md#commands-and-rounds) has the other commands.

@@ -63,21 +63,10 @@ their own inodes in `/sys` and `/proc`. An abstract socket is exclusive within a
 number together with that namespace. Two live processes then never share one. Without a serial number a reboot waits, and so that a crash
 loop waits little, the lease grows with the run from 90 s. No real board was tested; the tests read the serial number from a file.
 
-## Details that left the manual
+## Later changes
 
-These describe commit 9908dcd4.
+- A new run also reserves twice the time that it has waited for an accountant.
+- A live camera takes the steady grant as soon as an edge has served it; [the replay](replay.md#the-grant) says why.
+- From 20,000 accounts on, `dpsplit status` and the feed services see a scan of the accounts that is up to 25 s old per 40,000 of them.
 
-### Budgets (architecture.md)
-
-- It reserves a cumulative total, so repeated requests change nothing. A live camera's first reservation is part of the opening call. The accountant commits the charge, then returns a signed *grant* for 30 s to 20 minutes of frames.
-- The device spends from the grant before it draws noise, and renews it long before it ends.
-
-### Grants (operations.md)
-
-A camera releases only what an accountant has charged in advance, as a grant. A new run reserves 30 s of frames at the cap, plus twice the time that it has waited for an accountant. It renews after 10 to 20 s, for about twice as much each time. From its 15th minute it always has more than 10 minutes left. A steady run holds 20 minutes, and renews while 15 remain, so it offloads through an outage of every accountant, store member and coordinator. A restart forfeits the unspent part. To limit that loss, a grant of more than 30 s takes at most a quarter of the remaining budget. The grant for a video file stays at 30 s.
-
-A live camera takes the steady grant and lease as soon as an edge has served it, so that it also counts through a dead zone just after its start. Such a run forfeits up to 20 minutes, which is 1/135,000 of the default budget. After three consecutive runs of under 15 minutes, or with an unwritable data directory, the camera logs a warning, and its grant grows only with its age. That limits a crash loop to one hour of budget more, unless each restart also empties the data directory.
-
-A renewal is one encrypted UDP datagram to any accountant, which keeps no state for a device. Accountants can therefore be added, replaced and restarted under load. The first three by name are the *primary* accountants: only they pass on the edges' load, and scan the accounts for `dpsplit status` and the feed services, so put them in different sites. From 20,000 accounts on, both see a scan that is up to 25 s old per 40,000 accounts. Scale has their capacity.
-
-If a renewal fails, the camera tries each other accountant once within a few seconds, so that one dead accountant does not shorten its reserve. After that it waits for a sixth to a third of its grant's remaining time between attempts. A ten-minute outage of every accountant therefore adds some calls: 2,500 devices send 23 a second instead of 10, to accountants that can answer 830 (`benchmarks/control_plane.py outage --outage-s 600 --device-count 2500 --store sqlite`, with an eighth of a core for each accountant).
+The outage above is `benchmarks/control_plane.py outage --outage-s 600 --device-count 2500 --store sqlite`.

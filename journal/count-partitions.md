@@ -134,52 +134,10 @@ A snapshot now sends closed hours newest first, each followed by its coverage. A
 
 Hours older than the snapshot took 1.3 s each under that load, or 2.4 s with the start spread over eight. The open hour is still refused until the snapshot ends, and the peer answers for it. A host of several partitions was not measured.
 
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### Lines and zones (control-room.md)
-
-- `dpsplit lines export` prints such a file, and adds `exported_digests`, which identifies what each camera had. If a camera has changed since, and the import would delete or move one of its lines or zones, `lines import` names them, changes nothing and exits with status 1. `--overwrite`, or a file without that key, replaces them.
-- A change applies only to the state that its command has read, so a request that arrives late overwrites nothing.
-- Where a zone's outline crosses itself, the even-odd rule applies: the centre of a star is outside.
-- The store holds the lines and zones. Each edge keeps a copy, so it also counts when it starts during an outage, and gets only the changed ones. If over 50,000 cameras have lines, it copies only those of the cameras that open a session with it, standby sessions included; another camera's time is missing until a feed service answers. While the store is down, it takes a feed service's copy if that service has read the store later.
-- Each feed service keeps a copy too. After a restore, it writes back the lines and zones that are newer than the backup's, with their log entries, and logs that among the operators' actions. They return to the backup's only if every service has lost its disk as well.
-
-### Partitions (control-room.md)
-
-A feed service is one process, and holds one partition: the cameras whose name's CRC-32 is INDEX modulo COUNT. The default, `partition = "0/1"`, has every camera. Allow one partition for 40,000 cameras with ten crossings a minute, and for a third as many in busy streets or with hundreds of edges. Services with the same partition are replicas. Commands and the page ask one replica of each partition that they need, and fail if one has none left.
-
-| To | Add the services with |
-| --- | --- |
-| Split the cameras among eight processes | `dpsplit feed init --name part --partitions 8`, which adds `part-0-of-8` to `part-7-of-8` |
-
-- To finish a move or a split, delete the old services' tables, and run `dpsplit fleet publish` again. It refuses unless a remaining service has all counts and hourly sums of each removed one that answers. Then stop the old services.
-
-Until the last service of a partition is removed, the services of its parts only follow it: they answer no command, and publish no crossing. COUNT is a power of two up to 256. A service never changes its partition, and partitions cannot be joined, except by restoring a backup into new services.
-
-### Cost (control-room.md)
+## The benchmarks
 
 `python -m benchmarks.feed_cost` gives every camera two lines, a zone and a new session each minute, with uneven rates of crossings. It starts five queries a second, of which every tenth covers a month. Its edges are the real reporting code on synthetic workers, on the same machine. In every run, every camera's stored count equalled what its edge had found.
 
-| Figure | 40,000 cameras, 24 edges, one service | 400,000 cameras, 240 edges, eight partitions |
-| --- | --- | --- |
-| Options, beside `--backlog-minutes 0 --history-hours 24` | `--crossings-per-s 24400 --processes 2` | `--cameras 400000 --crossings-per-s 70000 --processes 20` |
-| Runs, on AMD EPYC | One, of 60 s, on three shared cores | Three, of 20 s, on 32 cores that they saturated, from about 16 s after the services' start |
-| CPU and memory of one copy, with MQTT | 0.43 cores, 680 MB | 7.3 to 7.5 cores, 6.0 GB |
-| Writes to its disk | 16 MB/s | 72 to 84 MB/s |
-| From a crossing to its MQTT event, at the median and at p99 | 1.3 s; **2.3 s** | **3.0 to 3.1 s; 6.8 to 7.4 s** |
-| From the start of a line's change until its edge has it, at the median and the slowest of five | 0.7 s; 0.8 s | 0.9 to 1.1 s; **2.0 to 3.1 s** |
+With `--burst-queries 128` at 40,000 cameras and 7,000 crossings/s, one run took 0.41 cores and refused none of 1,280 simultaneous queries; an event took 2.1 s at p99, and 2.9 s at most.
 
-Importing all lines took 9 s at 40,000 cameras, and 79 s at 400,000. With `--burst-queries 128` at 40,000 cameras and 7,000 crossings/s, one run took 0.41 cores and refused none of 1,280 simultaneous queries; an event took 2.1 s at p99, and 2.9 s at most.
-
-**At 400,000 cameras, counts have not been shown to be current within 2 s.** Those runs shared their machine with 240 edges, and were still reading the backlog of their start. Each service and each edge exchange about three calls a second, so a service's cost grows with the edges as well as with its cameras. Watched cameras and queries add to it: in the full fleet, whose streets have three times the crossings, one service for 40,000 cameras fell behind, and four partitions did not.
-
-`python -m benchmarks.feed_rebuild` stores 40,000 cameras' last hours, and one camera's 90 days. It ran once on three shared cores, which also derived the hourly sums and, during the rebuild, ran 24 edges with 7,000 crossings/s.
-
-| Figure | Value |
-| --- | --- |
-| A backup of 24 new hours, with `--base` | 17 s, 870 MB |
-| From the start with a lost disk until the service answers for the newest closed hour | 8 s |
-| Until it has its snapshot of 24 hours, and answers for the present | 28 s |
-| Each older hour (`--hours 8 --age-hours 30`) | 1.3 s, after 10 s for the start and the first |
+`python -m benchmarks.feed_rebuild` stores 40,000 cameras' last hours, and one camera's 90 days. Its backup of 24 new hours has 870 MB.

@@ -37,13 +37,11 @@ again. [count-partitions.md](count-partitions.md) has the product's figures.
 Keep the reports, the replicas that catch up, and SQLite. Divide the cameras among processes, copy closed hours as they are, and answer questions
 across cameras from derived Parquet files. The cost is that we keep maintaining the replication, and bugs 211, 217 and 226 stay open.
 
-## Details that left the manual
+## How replicas stay complete
 
-These describe commit 9908dcd4.
+An edge writes one numbered report every second, or sooner for a slow camera's crossing. Cameras' states travel apart from the reports, so no backlog delays them. The reports also record each move and each end of a flag, so that an outage of the services hides no alert.
 
-### Where counts are kept (control-room.md)
-
-An edge writes one numbered report of its counts every second, or sooner for a slow camera's crossing, and keeps the reports of its last 24 hours of running time in `data/edge/NAME`. Every feed service reads its partition's part of every report, and stores each crossing once, also if two edges report it. Cameras' states travel apart from the reports, so no backlog delays them. The reports also record each move and each end of a flag, so that an outage of the services hides no alert. No server stores tracks or releases.
+While its disk fails or hangs, an edge serves its last 900 reports from memory. A full disk deletes only reports that a service has stored. A report that cannot be read for 10 minutes is skipped, and its time is missing until the edge can read it again, within its 24 hours.
 
 A service that has peers also keeps its last reports, up to 24 hours or 256 MiB, and relays them to a peer that cannot get them from their edge. Older counts are copied as sums, which merge by their maximum.
 
@@ -58,9 +56,4 @@ At every start, a service reads what it lacks from the edges and its peers, whic
 
 Services also share the cameras' states and alerts: after a start or a pause, and for each edge that reaches only one of them. For 7 s after a start, `dpsplit devices` waits for the edges before it lists a camera as `silent`. `dpsplit status` fails if a service has not read or heard a running edge for 10 s.
 
-| Lost or rolled-back disk | Effect |
-| --- | --- |
-| One of two replicas | None. With an empty disk, it first copies a snapshot of the other's last 25 hours, newest first, and then the older hours. It answers for the closed hours that it has, and the other for the rest. `dpsplit status` fails until all have arrived. |
-| An edge | The counts that no service had read, normally those of the last second, are missing. While its disk fails or hangs, an edge serves its last 900 reports from memory. A full disk deletes only reports that a service has stored. A report that cannot be read for 10 minutes is skipped, and its time is missing until the edge can read it again, within its 24 hours. |
-
-Each service lists the outages and alerts that it sees as incidents. A restart lasts from the last answer that a service got until the server's start. Once an incident has ended, the other services copy it unless they have recorded it themselves, or take its end if they were down then, and `dpsplit backup` includes it with the counts. `dpsplit feed backup FILE` copies one service's whole database, on its host, and `dpsplit feed restore FILE` installs such a copy in place of a missing database.
+Each service lists the outages and alerts that it sees as incidents. A restart lasts from the last answer that a service got until the server's start. Once an incident has ended, the other services copy it unless they have recorded it themselves, or take its end if they were down then, and `dpsplit backup` includes it with the counts.

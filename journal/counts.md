@@ -116,24 +116,7 @@ The other standard errors are 0.2 to 1.9 points. The head and the counter took 2
 - **`square`: the detector.** At 4 of 29 crossings its mean score is below 0.45: three people are mostly covered by nearer ones, and one is 14 pixels
   tall. Such a person has no reliable track whose gaps could raise the flag, so the camera stays unflagged.
 
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### Counts (accuracy.md)
-
-The error of the feed's tracks is from one run. In four runs each, it ranged from 0% to 4% on `motorway`, and from 28% to 34% on `square`. The error of the counter has a
-standard error of up to 1.3 points. The head, the counter and the flag's threshold were fitted to the cameras down to `entrance`. Of the last four,
-`square` guided the counter, and all four were used to check its rules for gaps, splits and overlap.
-
-**A count without a flag can still be too low**, as for half of the time on `square` and 29% on `night_street`. The edge cannot know of an object that
-the detector never finds, or of two people who share one box from their entry on: without any noise, `square` still has an error of about 20%.
-Most cameras that see overlapping people from eye level have errors of 16% or more, so mount a camera high.
-On one unseen RTSP camera where people walk in pairs at eye level, the count was 46% too low and had no flag. Vehicles on two other unseen cameras were
-counted within 6%. The crossings of all three are model-labelled.
-Six further MOT15 cameras did not guide the flags. The five with errors of 17% or more are flagged for 86% to 100% of the time, and the one with 9% for 8%.
-A zone's occupancy omits standing objects that the detector misses or scores low, also without a flag: on one street, it had 1.8 of 5 parked cars.
-Compare a new camera's counts with a few minutes of its video.
+## The flags' thresholds
 
 | State | Cause |
 | --- | --- |
@@ -141,3 +124,5 @@ Compare a new camera's counts with a few minutes of its video.
 | `weak_tracks` | The tracks of moving objects keep having gaps, because the objects are faint, or many and fast. The test starts 20 s into a session, and needs a few objects to pass. It ends with steady tracks, or after up to 15 minutes without any. It is also flagged while people overlap another box, except a parked vehicle's, for over a quarter of their way, even if their count is right, as on `pairs`. |
 | `low_level` | The budget or the profile allows too low a level for the objects in view: 8 for any moving object, or 16 for more than two, for about 3 s. A shorter excess loses counts without a flag. |
 | `covered`, `moved` | The device has reported it in three status cells in a row. Nothing is counted meanwhile. Once the new view has become the usual one, counting resumes, flagged as `moved` until you acknowledge. |
+
+In four runs of `dpsplit detect` each, the count error of the feed's tracks ranged from 0% to 4% on `motorway`, and from 28% to 34% on `square`.

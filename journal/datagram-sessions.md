@@ -48,20 +48,8 @@ With 8,000 devices starting against three accountants of a fifth of a core each,
 
 `benchmarks/control_plane.py restart --core-fraction 0.06 --duration-s 70 --store sqlite` starves them further, on a busy machine. It also scales the buffer, so it shows only part of that fault. After 60 s, 16% of 5,000 devices had a grant at 2e39289c (one run), 29% before the drop (one run), and 40% and 32% with it. That is still only 70 to 90 answers a second, at about 2 ms each. The 512 calls that may run at once are the next queue to bound.
 
-## Details that left the manual
+## Retries and addresses
 
-These describe commit 9908dcd4.
+A request has a deadline at most 30 s ahead. The device repeats it after about 1, 2, 4 and 8 s, and the server answers copies from memory. A replaced call key, or a replayed announcement of one, makes the device send the call anew, so every procedure tolerates a repetition.
 
-### Links (architecture.md)
-
-| Property | Mechanism |
-| --- | --- |
-| Encryption | The device signs the request with its certificate's key, and seals it with HPKE to the server's *call key*. The request holds the key of the reply. |
-| First contact | The server answers a request that it cannot open with its certificate and its signed call key, which costs one more round trip. |
-| Forward secrecy | The call key exists only in memory, and is replaced every hour and at each start. A key from a disk opens no recorded call or session. A server's memory opens those since the last replacement. |
-| Replay and loss | A request has a deadline at most 30 s ahead. The device repeats it after about 1, 2, 4 and 8 s, and the server answers copies from memory. A replaced call key, or a replayed announcement of one, makes the device send the call anew, so every procedure tolerates a repetition. |
-| Identity | An accountant compares the key with the account's, and asks for the certificate when the last one has ended or was renewed. A grant names that key and the certificate's end, and an edge checks both. Anyone can call with a key of their own, and so learn whether a name is enrolled, and the fleet statement's number. |
-| Overload | A request that has waited 0.5 s in the socket's buffer is dropped before any cryptography. |
-| Timeouts | Each grows by three round trips, as the device has last measured one, up to 6 s in all. |
-
-Detection uses UDP, so a lost packet delays no later frame. A device presents its grant in such a call for a session's AES-256-GCM key, and each datagram is accepted once. Replies go to the address of a session's newest datagram, and until the device echoes that address's token, none is larger than its request. Replies announce versions and rounds, so a device needs no lasting TCP connection to its edge.
+Replies of a session go to the address of its newest datagram, and announce versions and rounds, so a device needs no lasting TCP connection to its edge.

@@ -62,30 +62,10 @@ releases per level of PETS's cells, each level had one size, the dropout was wit
 theirs and uniform. A missed tick took 0.3 to 0.4 microseconds less of 32, and the noise is drawn 3 ms before the release leaves.
 `compare_traffic.py` saw equal calls, timestamps and sizes per level for black, street, covered and noise videos.
 
-## Details that left the manual
+## Checks beside the audit
 
-These describe commit 9908dcd4.
-
-### Real footage (audit.md)
-
-The row of all heads uses 30 different appearances, and so an actual 5 minutes of video. The other long stays are extrapolated. A long stay has 400 trials for a head and 144 for the plate, so up to 2.5% and 6% cannot be told from chance. In a review with 20 heads and 60 s of the store aisle, a separately written attack reached 11% without the secret and 53% with it, and the audit 12% and 63%.
-
-### Slow boards (audit.md)
-
-The first three rows are one run each, on the same heads and appearances. The largest gain from skipped frames is that of `estimated_warp` at one frame in 4, by 2.5 standard errors.
-
-### Faces close to the camera (audit.md)
-
-`reconstruct_faces.py` learns from four fifths of an unedited close-up video and its payloads, and reconstructs the other fifth. In two videos, the payloads explained at most 2.4% of the face region's variance, and 0.7% of that of its details. A control that writes the picture into four boxes explained 27% and 31% of the details.
-
-### Timing (audit.md)
-
-In `dpsplit audit --timing`, a secret bit switches each frame between gray and a busy street, and hostile weights turn these into 0 and 192 boxes. The servers choose the times of their replies, drop some so that the device hedges to its standby edge, and close its connections. They measure arrival times, headers, sizes, retries and the time of each close, and are told which slots were missed. Both processes of a device share one core, and those of eight cameras two.
-
-`experiments/privacy_review/attack_live_traffic.py` tests `dpsplit detect` on an RTSP stream of real footage. In two minutes at 720p, the releases' times did not depend on whether a frame was busy or empty, although the test finds a planted shift of 0.2 ms. In a second stream, the earlier payloads and replies predicted the level of each of 1,602 releases.
-
-### Limits (audit.md)
-
-- **Hostile weights defeat these measures.** Coefficients trained to leak, with a norm of 1,275, passed the approver's measurements, and gave `known_secret` 97% in 10 s. That test used a predecessor of the packaged weights, and the approver refuses such a norm from a server, also in several steps. With the packaged weights and 20 CPU minutes of training on the attacked video, `known_secret` has 6.0% at the unattended norm of 250 and 19% at 500, the most that `approve` accepts, against 6.5% without an attack. Attackers without the secret gain nothing. The approver's measurements pass both models, so only the norm limits this attack.
-- The tables' detections come from the network on the padded frame, whereas a device omits the padding of a 16:9 picture. One video gave no higher rates that way.
-- Only the tables of doors and slow boards include the measures for near boxes, and only their rows for the first corridor, for people who stay and for skipped frames include the raised scores of close-ups. The other tables were measured without them. On the six appearances of slow boards, those measures raise no attacker's mean rate.
+- A long stay has 400 trials for a head and 144 for the plate. With 20 heads and 60 s of the store aisle, a separately written attack reached 11% without the secret and 53% with it, and the audit 12% and 63%.
+- In two videos, `reconstruct_faces.py` explained at most 2.4% of the face region's variance.
+- `experiments/privacy_review/attack_live_traffic.py` tests `dpsplit detect` on an RTSP stream of real footage. In two minutes at 720p, the releases' times did not depend on whether a frame was busy or empty, although the test finds a planted shift of 0.2 ms. In a second stream, the earlier payloads and replies predicted the level of each of 1,602 releases.
+- The hostile coefficients of [the audit's limits](../docs/audit.md#limits) trained for 20 CPU minutes on the attacked video. Attackers without the secret gained nothing from them.
+- Only three rows of doors and slow boards include the raised scores of close-ups: the first corridor, people who stay, and skipped frames.

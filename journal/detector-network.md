@@ -90,42 +90,22 @@ network has no switch between fixed and moving cameras; it learns when to trust 
 A step of 9 frames took 778 ms on one core. Depthwise gradients written as forward convolutions cut it to 414 ms. Rendering an example
 takes 18 ms, so a second process renders into a buffer from which each example is drawn about three times.
 
-## Details that left the manual
+## Training on other data
 
-These describe commit 9908dcd4.
-
-### Training (training.md)
-
-| Option | Effect |
-| --- | --- |
-| `--data` | Trains on a labelled data set. The model gets its classes, and their median aspect ratios for the release's grid. A class that the initial model knows by name starts from its weights. So does one whose objects it detects under a name that the data lacks, such as `person` for `pedestrian`. |
-| `--video` | Downloads DETR ResNet-50 (160 MB) from Hugging Face, which labels up to 4,500 frames at about 4 frames/s per core. |
-| `--resume` | Continues an interrupted run from `OUTPUT.checkpoint`, which is written every few seconds. The classes and their order must be the same. |
+A class that the initial model knows by name starts from its weights. So does one whose objects it detects under a name that the data lacks, such as `person` for `pedestrian`.
 
 Every training covers both networks, and the large one is the small one's teacher. If the initial model has only a large network, the small one starts from the packaged weights.
 
-If the data has only packaged classes, about 30% of the examples are procedural scenes, so that the network keeps what the data lacks. A schedule runs by the clock, so two runs with one seed differ slightly. `torchrun --nnodes N ... -m dpsplit train` trains on several hosts. They exchange 4 MB at every step without authentication, so use a fast private network.
+If the data has only packaged classes, about 30% of the examples are procedural scenes, so that the network keeps what the data lacks. A schedule runs by the clock, so two runs with one seed differ slightly.
 
-### The networks (training.md)
+Every training also runs half of its frames a second time, with other pixels in place of the likely heads and plates, and penalises any change of a box or a score. An object of a custom class is treated as if it had both.
 
-A model holds two networks under one approval. Both read the frame and its differences to a background model and to the previous frame, predict on the same three grids, and run in int8. They find still objects by their appearance, and small or unusual ones mainly by their motion.
+The packaged large network saw fewer cyclists, near people and moving cameras than `dpsplit train` now draws.
 
-| | `large` | `small` |
-| --- | --- | --- |
-| Time in ONNX Runtime, on a shared Intel Xeon core | 4.0 ms | 1.05 ms |
-
-`--network auto|small|large` selects one in `detect`, `serve device`, `evaluate` and `audit`. With `auto`, the default, a recording and the last two commands use the large network. A camera chooses by its board's speed, and logs each change:
+## Choosing between the networks
 
 | When | Network |
 | --- | --- |
 | At the start | Large, if it detects in a fixed image within the limit. That is 40 ms or 0.6 frame periods, whichever is less. With n cameras per core, it is divided by 2n - 1. |
 | The median of 31 detections exceeds 1.5 times the limit, or frames would skip the network twice within 10 s | Small. Frames skip the network only if that is too slow as well. |
 | Three times the small network's median is within the limit | Large again, but not within 15 s of an overload. That delay doubles each time, up to 30 minutes. |
-
-A model of release 0.3 has only the large network, and keeps its digest and its approval. A camera that prefers the small one then runs the large one, and logs a warning. `dpsplit models import packaged` or `dpsplit train --init MODEL` gives a model with both.
-
-Every training also runs half of its frames a second time, with other pixels in place of the likely heads and plates, and penalises any change of a box or a score. An object of a custom class is treated as if it had both. This is a training objective and no proof, so run `dpsplit audit --model` on a new model.
-
-### The packaged weights (training.md)
-
-That command is the recipe, and has not been run at that length. The packaged large network trained in several stages on 256 cores, for about 210 core-hours, with fewer cyclists, near people and moving cameras than the command draws. The small one is a pruned copy of it, which `experiments/small_network/` distilled in about 9 core-hours. The command starts the small one from random weights, which is much less accurate.

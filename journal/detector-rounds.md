@@ -68,20 +68,8 @@ An update takes about 0.45 s of one core: 0.16 s for the labels, and 70 ms for e
 ONNX Runtime's `ConvTranspose`, and matrix products for the weight gradients, gained nothing measurable (72 and 87 ms against 81 ms, on
 a shared machine), and were reverted. The coordinator validates on 16 frames instead of 32.
 
-## Details that left the manual
+## Cyclists and the step
 
-These describe commit 9908dcd4.
+The base weights' labels miss many cyclists, so the priority class is never trained towards absence. `dpsplit train` estimates the basis so that it whitens the gradients. The step falls to zero in the second half of `planned_round_count`. One that fails the validation is halved, twice at most, and then dropped.
 
-### Learning (rounds.md)
-
-Rounds train the device's detector. A model file holds the base weights, a low-rank basis for some of their layers, and the coefficients of that basis. Rounds change only the coefficients. `dpsplit train` estimates the basis so that it whitens the gradients.
-
-A device needs no labels. The base weights label its frames at their own scale, and its small objects at 1.5 times that scale. These labels miss many cyclists, so the priority class is never trained towards absence. If `--label-directory` has a YOLO file `FRAME_INDEX.txt` for every training frame, those labels are used instead.
-
-The coordinator's step is proportional to `step_size`, is smaller for a noisier mean, and falls to zero in the second half of `planned_round_count`. The coefficients decay slowly, so noise does not accumulate. Public clips (`validation_data`, or synthetic daylight) anchor the model. A step that raises either network's loss on them above both the parent's and 115% of the base model's is halved, twice at most, and then dropped.
-
-### What rounds gain (rounds.md)
-
-Nearly all of the gain is small vehicles: one camera gains 0.18, another 0.025, and the rest under 0.01. One camera that took no part loses 0.03. These clips have only 15 cyclist labels.
-
-In synthetic fog, rounds have nothing to add. `dpsplit simulate examples/scenarios/fog_rounds.toml --output-dir fog` commits and approves 16 versions from 600 devices. `dpsplit evaluate --condition fog --clip-count 96 --model fog/history/final.safetensors` then gives the tracks 0.928 against the packaged model's 0.927, and the replies 0.84 against 0.86 (one run).
+The fleet in fog is `dpsplit simulate examples/scenarios/fog_rounds.toml --output-dir fog`, which commits 16 versions from 600 devices. `dpsplit evaluate --condition fog --clip-count 96 --model fog/history/final.safetensors` scores it.

@@ -132,4 +132,4 @@ On this machine, the device's Python logic and its event loop exceed 0.6 ms befo
 
 ## With the decoy release
 
-The goal of 2 ms beside the network and decoding is missed: [docs/cameras.md](../docs/cameras.md#cost) has 6 to 8 ms. On a busy machine the largest parts were the link process (2.7 ms), the warp (1.25 ms), drawing and encoding the objects (0.7 ms), and local boxes with fusion (0.65 ms).
+The goal of 2 ms beside the network and decoding is missed: [docs/cameras.md](../docs/performance.md#camera) has 6 to 8 ms. On a busy machine the largest parts were the link process (2.7 ms), the warp (1.25 ms), drawing and encoding the objects (0.7 ms), and local boxes with fusion (0.65 ms).

@@ -128,14 +128,6 @@ These are screening figures of the linear classifier, with 100 heads, four clips
 
 Where the network finds no body at all, a moving head can still be released alone, and the head decides whether it is. One of three synthetic people does that. The remedy is in the weights: near people with swapped heads, with the body in the background. The approver's measurement does not include the raised scores.
 
-## Details that left the manual
+## The audit's trials
 
-These describe commit 9908dcd4.
-
-### Faces at a door (audit.md)
-
-A face detector places each head on the people in a video who face the camera. The attacker is trained on the releases of the same heads in the other videos, under other secrets, and knows each subject's box and head region. It runs a linear classifier and a network, and a row gives the better one. The training clips choose the linear one's setting. Each clip of up to 4 s is stretched to 150 releases.
-
-The real videos have up to 6 clips each, and 4 to 8 trials per clip and head. The command makes 8. The standard error is the larger of the binomial one and that between clips. A classifier that names one head for a whole clip gives that head 10 to 25%.
-
-In the last three rows the body is part of the background. A few heads are still identified often, and the control of the two people is weak. Mask a seat that is this close to a camera. The corridor is the only real door that was measured, and it guided the remedies.
+A face detector places each head. Each clip of up to 4 s is stretched to 150 releases. The real videos have up to 6 clips each, and 4 to 8 trials per clip and head; the command makes 8. The standard error is the larger of the binomial one and that between clips.

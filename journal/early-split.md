@@ -43,11 +43,3 @@ identified. Where it matched that network's tracks, its epsilon was 17 times as 
 
 The attack has one pose per head, and its training has the same corridor and people as its test. The training videos include research data, so none of these
 weights can be packaged.
-
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### Why the split is late (architecture.md)
-
-These are a prototype's measurements: one run each on 12 held-out real cameras, with 100 to 200 trials per attack. experiments/early_split/ has its scripts.

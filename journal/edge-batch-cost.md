@@ -74,39 +74,11 @@ On a shared host whose other cores are busy, the same code takes about twice as 
 - The control process takes 2% of a core without any camera, mostly for HTTP calls: liveness and report polls four times a second per feed service, and announcements. That is 4 microseconds per frame at 300 cameras. It also takes about 1 per frame for each camera's summary of each second, which is still a Python object.
 - None of this was measured in a fleet on many hosts.
 
-## Details that left the manual
+## Other costs
 
-These describe commit 9908dcd4.
-
-### Edge (performance.md)
-
-`python benchmarks/edge_latency.py` sends recorded releases of synthetic clips to a real edge, open loop, and compares 32 cameras' replies with the head's. Every camera has two lines and a zone, and eight are watched. As many other cameras hold standby sessions, which the table's runs lacked. Releases state 45 to 95 ms of remaining time. Cells are the range of three runs on an otherwise idle 32-core AMD EPYC virtual machine, with the cases side by side. No checked reply was wrong.
-
-| Cameras at 15 frames/s, on one worker | Options beside `--camera-count` | On time | Latency on the edge at p99, ms | Microseconds per frame, all processes |
-| --- | --- | --- | --- | --- |
-| 540, on an edge with three workers | `--worker-count 3 --worker-core-count 3` | 100% | 6–7 | 23–28 |
-| 3,200 on busy streets, without backoff | `--traffic busy --duration-s 8` | 72–80%, or 35,000–38,000 frames/s | 27–34 | The whole core |
-
-In that overload, at most 0.02% of the releases got neither an answer nor a refusal by their deadline.
-
-On a shared Xeon, with 30% of 3,800 cameras stalled and the worker 59% busy, the others were all on time, and no held release was refused (one run).
-
-| Other costs | Control process | Worker |
+| Work | Control process | Worker |
 | --- | --- | --- |
 | Without sessions, share of a core | 1.8–2.7% | 0.4–0.6% |
 | Opening a session, with its layout and first heartbeats | 0.8–1.7 ms | 0.3–0.6 ms |
 
-`python benchmarks/edge_overload.py 20000` offers that many frames/s, from devices that back off, to a worker with 15% of a core. On a shared Xeon, five of eight runs had 11,200 to 13,000 on time, and at most 0.06% of the releases without a timely answer or refusal. The other three had 5,700 to 7,600, and 3 to 6%.
-
-A worker's first start after an installation takes about 60 s, and so does every start without a writable `NUMBA_CACHE_DIR` or package directory.
-
-`python benchmarks/edge_capacity.py` finds the rate at which one core, shared with the control process, answers 99.9% of the releases on time, and compares it with mosec. On busy streets that is about 30,000 frames/s: in three short trials, 85 to 100% of 31,000 were on time. Of 56,000 from devices that back off, 30,000 to 33,000 were. A refusal costs about 40% of an answer, so an overloaded edge depends on its devices' backoff.
-
-`python benchmarks/edge_stages.py` gives a worker's CPU time by stage, for 1,000 cameras in batches of 60 (one run on a shared Zen 5 machine). A floor is that work alone, with warm caches. Such a worker takes about 390 MiB, together with the benchmark's generator.
-
-| Microseconds per frame | Uneven traffic | Busy streets | Crowds | Floor |
-| --- | --- | --- | --- | --- |
-| Receive, decrypt and schedule; encrypt and send | 1.7; 4.7 | 2.1; 6.0 | 2.0; 6.0 | 4.3 to 5.5 for the system calls, and 0.5 to 0.8 for the cipher |
-| Head | 6.3 | 19.7 | 49.3 | 4.7, 18.9 and 47.9 |
-| Counts, reports and Python | 1.8 | 3.2 | 5.8 | Not measured |
-| **Worker, and the sum of its floors** | **14.4; 9.6** | **31.0; 24.0** | **63.1; 54.1** | |
+In `benchmarks/edge_latency.py`, eight cameras are watched, and releases state 45 to 95 ms of remaining time. A worker with 1,000 cameras takes about 390 MiB, together with the benchmark's generator. A refusal costs about 40% of an answer, so an overloaded edge depends on its devices' backoff.

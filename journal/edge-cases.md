@@ -104,22 +104,11 @@ The full fleet took 41, of which 7 in control processes, against a goal of 30. W
 | Longer batches | They would cut the same fixed cost, and spend the deadline. |
 | The control process | Its profile is flat. Counts take 46%, as Python objects for each camera and second; HTTP takes about 25%, and the simulator's canary scan 8%. Rows of arrays from the worker to the report would save up to 3 microseconds, and are the next step. |
 
-## Details that left the manual
+## Later runs
 
-These describe commit 9908dcd4.
+With real servers, an edge at 3.4 times its capacity kept 68% of it in use. In `overload`, with 15% of a core for each worker, 0.04 sessions opened per camera and minute, and 2% of the releases got no timely answer or refusal. [Performance](../docs/performance.md#failover) has those runs' shares on time.
 
-### Measurements (failures.md)
-
-`python benchmarks/link_faults.py SCENARIO` runs a load scenario with real servers and precomputed devices. Each row is one run on a shared machine, with round trips of 30 to 80 ms: three or four Xeon cores up to 1,100 cameras, and 10 to 22 EPYC cores above. Percentages are of the whole fleet's frames.
-
-| Scenario | Cameras; edges | On time in the first seconds | Also |
-| --- | --- | --- | --- |
-| `edge_loss` | 400; 3 | 96, 100% | A camera loses at most 2 frames, and other districts none. |
-| `hot_district`, at 3.4 times the worker's capacity | 900; 3 | 65, 42, 78, 98.8, 100% | The edge keeps 68% of its capacity in use. |
-| `overload`, with 15% of a core for each worker | 1,100; 2 | 89, 99.9, 100% after its end | 0.04 sessions open per camera and minute. During it, 2% of the releases get no timely answer or refusal. |
-| `slow_host` | 600; 3 | 100% from the ninth second | The edge loses all its cameras, which open one session each. |
-
-`python benchmarks/link_policy.py` runs the devices' and edges' own logic on a virtual clock, against modelled workers, by default 24. It covers loads that one machine cannot generate.
+`python benchmarks/link_policy.py` gave these on its virtual clock, with 24 modelled workers unless stated:
 
 | Fault | On time in the first seconds | Also |
 | --- | --- | --- |

@@ -34,30 +34,15 @@ Each of these was reproduced on release 0.1 with `init`, `up`, `detect` (45 fram
 - After a replacement, all devices stayed on the surviving worker. They can now move within an edge.
 - The simulator's fixed cameras described their region in 256 x 192 pixels, where the head expects 512 x 384.
 
-## Details that left the manual
+## Thresholds at 0.4.0
 
-These describe commit 9908dcd4.
+[Failures](../docs/failures.md) has the effects. These are the conditions behind them:
 
-### Failures (failures.md)
-
-| Failure | Effect |
+| Condition | Threshold |
 | --- | --- |
-| An edge dies, or its network or UDP port is blocked | Each device's standby session takes over within 0.5 s, and the device loses at most 3 frames at 15 frames/s. Up to 2 s of counts become missing. Devices resend their uploads. |
-| A device's edge and its standby's die together | After 0.6 s it searches for another one. |
-| An edge is in a crash loop | Its cameras lose up to 3 frames at each of its first two crashes. It is then unstable, and gets none back. |
-| All edges restart, or a whole fleet starts | Each device has one handshake in flight. An edge drops the calls that have waited for 0.5 s, and keeps its throughput. Devices that settle on the first edges move home later. |
-| An edge is slow | Its devices move within seconds, and `status` names the worker. A worker is slow if it misses over 2% of the deadlines for 3 s, or is kept from running for 40 ms eight times in 3 s. |
-| An edge's host or network is slow, and its workers are not | About a sixth of its devices leave each second, until the rest are on time. It takes load back slowly. |
-| A device's link stalls or is slow | Results are local, and the frames still reach the feed: through a stall of up to 3 s, and behind a round trip of seconds. An edge runs such a backlog below live traffic. The camera replays a second or more that is lost or held. |
-| A worker dies or hangs | Standby sessions take over. The edge replaces the worker, a hung one after 6 s. |
-| An edge's control process hangs, or it lacks a version that other edges serve | After 6 s its devices are asked to move; for a missing version, after 30% of the round interval if that is sooner. If they do not fit on the other edges, the edge downloads the version from one of those. The workers of a hung edge close the remaining sessions after about 16 s. A device also leaves an edge whose download takes a fifth of that interval. |
-| An edge is busy | From a utilisation of 73 to 90%, depending on the other edges' load, it moves devices to spare capacity. Beyond capacity it refuses releases, which stay charged. Its devices then release fewer frames, and all again 1.25 s after the last refusal. |
-| All accountants, or the store, are down, or its disk is full | Devices offload until their grants end, which takes over 10 minutes once a device has run for 15. No edge asks them to move. No device starts a run, and no round closes. One upload per device and round may be charged but unused. |
-| A feed service is down, or its disk is full, lost or rolled back | Another service answers, if there is one. The service catches up from the edges, which keep 24 hours of counts, and from the other services. |
-| A feed service's data is damaged, its disk hangs, or it is cut off from an edge or the store | Another service answers, if there is one. `status` names the cause, and damage from its first read. |
-| The MQTT broker is down | Detections are lost. Crossings wait on the feed services, which are unhealthy after 10 s. |
-| The helper is down, or under 200 uploads arrive | The round aborts, and stays charged. It waits one interval for the helper, at least 60 s. After three consecutive aborts, the leading coordinator is unhealthy, and delays the next round. |
-| The helper's machine reboots | The open round aborts at its next upload, and the earlier ones stay charged. A restart of only the process aborts nothing. |
-| The leading coordinator is cut off from edges, the accountants or the helper | A standby that reaches more of them takes over, after 6 to 16 s. A leader whose rounds have waited for 60 s is unhealthy. |
-| A device restarts | It forfeits at most one grant: 30 s of frames at the cap plus twice the run's age, up to 20 minutes. A live camera's run usually starts with 20. Releases that waited for a replay are lost. |
-| A wall clock is wrong | `dpsplit status` names the server. An edge's flags its counts, and a coordinator's shifts the rounds. Past a certificate's expiry, handshakes fail. |
+| A worker is slow | It misses over 2% of the deadlines for 3 s, or is kept from running for 40 ms eight times in 3 s. |
+| An edge's control process hangs | Its devices are asked to move after 6 s, and its workers close the remaining sessions after about 16 s. |
+| An edge lacks a version that others serve | Its devices are asked to move after 6 s, or 30% of the round interval if that is sooner. If they fit nowhere, the edge downloads the version from another edge. |
+| A download is slow | A device leaves an edge whose download takes a fifth of the round interval. |
+| The helper is down | A round waits one interval for it, at least 60 s. |
+| The leading coordinator is unhealthy | Three consecutive rounds have aborted, or its rounds have waited for 60 s. |

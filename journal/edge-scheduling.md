@@ -69,18 +69,12 @@ Replies follow the newest counter's source. A device could name a victim as its 
 
 With sessions packed on few workers, the simulator's `pause_worker` could stop an idle one, and `test_promises_hold_under_partial_failures` then failed, since that fault cost no frame. The test is unchanged. The fault now stops the worker that wakes most often.
 
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### Order of service (performance.md)
+## The resulting order
 
 A worker starts a batch every 4 ms, or at once if it is idle or releases wait. Each batch runs up to 2 ms of the head's work, in this order:
 
-- Releases of its own district that can still be on time.
-- Timely releases of other districts and of standby sessions, and those behind at most two late releases of their camera, with these.
-- Longer backlogs, one camera after another. A backlog starts with a late release, such as one that a stalled link has held, which its timestamp shows. It waits for up to 1 s.
+1. Releases of its own district that can still be on time.
+2. Timely releases of other districts and of standby sessions, and those behind at most two late releases of their camera, with these.
+3. Longer backlogs, one camera after another. A backlog waits for up to 1 s.
 
-The head takes a camera's releases in order. So a camera's results stay late until its backlog has run, and the counts lose nothing. If the head misses four or more consecutive releases of a camera, for any cause, the next 6 s of its counts are flagged.
-
-A worker is overloaded once timely releases have waited for 100 ms without a break, and the wait has not shrunk, or once its queue has grown from timely releases for 0.4 s. It then refuses those that would wait over 12 ms, and the backlogs. Each refusal halves the share of frames that its device releases, down to a fifth; the first two and any within 0.25 s of another are free. `dpsplit_edge_dropped_requests_total` and `dpsplit_edge_dropped_replies_total` count the datagrams that its socket lost.
+A worker is overloaded once timely releases have waited for 100 ms without a break, and the wait has not shrunk, or once its queue has grown from timely releases for 0.4 s. It then refuses those that would wait over 12 ms, and the backlogs. Each refusal halves the share of frames that its device releases, down to a fifth; the first two and any within 0.25 s of another are free.

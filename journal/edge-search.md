@@ -58,13 +58,7 @@ We expected the second to win, since it measures the present queue.
 - **Refusing guests at an edge above its capacity,** when few edges have restarted. A refused camera keeps searching, and an accepted one stops.
 - **A faster search in a large deployment.** One working edge of 256 within 10 s needs 26 probes a second from each camera, which is 10 million datagrams a second from 400,000 while everything is down. Bug 1210 records the miss.
 
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### Finding an edge (failures.md)
-
-A device without a usable session probes the offered edge, its home, and then the others in a random order. A probe is one datagram that leaves no state, and an overloaded edge still answers it. The device asks only an edge that has answered for a session, and only one at a time. After an outage it prefers its home, if that answers too.
+## The search's limits
 
 | Limit | Value |
 | --- | --- |

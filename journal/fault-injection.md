@@ -45,14 +45,6 @@ start barriers again without any special protocol.
 
 The history of 40,000 devices has about 400 million frames, so each host checks its own and sends a summary.
 
-## Details that left the manual
+## Random faults
 
-These describe commit 9908dcd4.
-
-### Simulation (simulation.md)
-
-`run` also gets the report, the logs, the complete `scenario.json` and, after a failure, the processes' disks. `--random-faults SEED` adds a fault every 3 s on average, of any action but `limit_workers`, `delay_link`, `stall_link` and `change_address`. `make test-exclusive` runs that scenario with only full devices, which needs 16 idle cores.
-
-### Across hosts (simulation.md)
-
-A device's history takes 340 bytes per frame on its host's disk. A role's servers take its hosts in turn, and the range in `--ports` needs about 65 ports per edge. Hosts wait 10 minutes for a missing one, and their clocks need not agree. Any host but host 0 may lose its processes or network, and rejoin by the same command, if it keeps its `--output-dir` and does not reboot. A host that runs only devices may also be lost for good. After 60 s without its heartbeat, the others end the run without it, and the report names it in `lost_hosts`. No check or figure then covers its devices, or the noise of a sum that includes them, so the run fails.
+`--random-faults` draws any action but `limit_workers`, `delay_link`, `stall_link` and `change_address`. `make test-exclusive` runs `replicated.toml` that way, with only full devices.

@@ -89,15 +89,7 @@ With 250,000 revoked keys, a further revocation transfers and logs under 128 KiB
 
 Every server still holds the keys as a Python set, and rewrites its whole file at a change.
 
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### The fleet statement (trust.md)
-
-One statement holds every revoked key, the servers' addresses, the two switches, the minimum approval serial and the settings of groups. Each command that changes one of these signs a new statement with the operator's certified key. The store gives it the next number, and the command sends it to every server and names those that did not confirm it. `dpsplit fleet show` prints the statement and the number that each server holds.
-
-Every process keeps the highest statement in `data/ROLE/NAME/fleet-statement.msgpack`. A server can relay a statement or withhold it, but cannot alter it. A device's copy has neither the revoked devices nor the groups. Servers exchange those in chunks of 64 KiB, and only the chunks that the receiver lacks, so a revocation sends at most 64 KiB, and 17 kB more per million revoked keys.
+## Who asks whom
 
 | Process | Asks | How often |
 | --- | --- | --- |
@@ -106,63 +98,12 @@ Every process keeps the highest statement in `data/ROLE/NAME/fleet-statement.msg
 | Operator's or monitor's command | The store, the accountants and two edges, until one replies | Before its calls |
 | Device | Its edge, then other servers, each after a pause of up to 0.1 s per edge of the fleet | When a server names a newer statement that concerns devices |
 
-A restarted edge or accountant serves no device until a server that is itself current has replied, because its own disk may be old. An edge that restarts while the whole control plane is down therefore needs one other running edge. A new statement needs the store, but no accountant.
-
 A command that signs a statement first asks every server for its statement, for up to 2 s. Once a majority has confirmed the highest one, it waits only 0.2 s for the others, unless that statement precedes the last restore.
 
-A restore lowers no number. If it has lost statements, the servers that still hold them pass them on, and the next command builds on the highest that it reaches. If a backup from before a rotation is the only copy left, its signature is no longer valid, and `dpsplit fleet publish --unverified` signs its content again.
+A camera that learns of a stop or a revocation from another server shows it to its edge. If that edge cannot fetch the statement within 6 s, it serves no device until it can.
 
-`python -m benchmarks.statement_latency` measures the time until the last of three edges applies a statement. These are the worst of five runs with etcd, on a 32-core Xeon with a load average of 60 to 70.
+`fleet publish` retires the addresses of the previous statement, and for the first operator also those of `dpsplit init`. A server can return to a retired address. For that, `fleet publish` and `restore` use each store member of their own file that answers.
 
-| Revoked devices | From the start of `dpsplit offloading stop` | From the commit, if the operator reaches only the store |
-| --- | --- | --- |
-| 1 | 2.3 s | 1.3 s |
-| 1,000,000 | 3.7 s | 0.7 s |
+## Rotation with several operators
 
-### Revocation (trust.md)
-
-Revocation is permanent: if a later statement omits a key, each process that knew of its revocation keeps it in `fleet-statement.msgpack.omitted-1`, and the next command of such an operator lists it again. It covers every key that the name has had, and is limited to 4,194,304 keys of devices and 1,000 of other roles. A million keys take 130 MB of every server's memory. To reuse a server's or operator's name, delete its credential directory and enrol it. The devices of a revoked server, or of an edge whose certificate has expired, move to another one. A revocation that would leave most store members down or without a valid key is refused; a new key counts once its member runs.
-
-`init` of releases 0.1 and 0.2 kept no list of its keys. So in a deployment from release 0.3 or earlier, `revoke` also covers every certificate of the name that such a release signed. That takes one more entry, which servers of those releases do not understand. Enrol the name's next key with this release.
-
-What else a leak requires depends on the role of the key.
-
-| Leaked key | Steps after `dpsplit revoke` |
-| --- | --- |
-| Device | Move its account to a new board. Distrust its counts from 24 hours before the leak, since a replay can add to those. Until the revocation, the key can also delay the other replays of an edge. |
-| Store member | Enrol a new key at once, then rotate. The other two members refuse the key on `peer_port` and remove its member, so the store stops if one of them does. While the store is down, `enroll sign --role store` still writes the bundle, and exits with status 1; repeat it later to log the key. |
-
-Until it is revoked, an operator's key can write every record of the store and sign any statement, including one that revokes the servers or the other operators. Keep it off the servers. It cannot use up the statement numbers, because a certificate may sign only up to a number that grows with its expiry date. If a stolen key has signed its highest number, a command tells you to run `dpsplit enroll renew`, after which your own certificate can sign the revocation.
-
-If every operator's key is lost or revoked, the holder of `authority/` creates a new one, which revokes the others before they can learn its key:
-
-### Switches (trust.md)
-
-After `dpsplit offloading stop`, edges refuse releases and accountants raise no grant, but rounds continue. After `dpsplit rounds pause`, no further round opens. Each has a `resume`. A camera that learns of a stop or a revocation from another server shows it to its edge. If that edge cannot fetch the statement within 6 s, it serves no device until it can. An edge that reaches no other server, and hears from no such camera, goes on serving until its devices' grants end. An edge whose control process hangs asks its devices to move after 6 s, and serves none after about 16 s. The command names both as unconfirmed.
-
-### Adding, moving and removing servers (trust.md)
-
-A machine keeps an address from its own file, such as a forwarded port, unless the statement has retired that very address. `fleet publish` retires those of the previous statement, and for the first operator also those of `dpsplit init`. In a deployment from release 0.3 or earlier that has no statement, publish once before step 1. A server can return to a retired address. For that, `fleet publish` and `restore` use each store member of their own file that answers. Return etcd members one at a time, or all three at once. A camera that was off meanwhile learns the new addresses from any edge or accountant that it still knows, so never move all of them at once.
-
-### Rotation (trust.md)
-
-Three steps replace the certificate authority and both signing keys while the fleet runs. Accounts and stored versions stay valid. An earlier backup still restores, but its older versions and its statement then lack a valid signature.
-
-After each step, distribute the credentials as for a renewal, also to the helper, restart one replica at a time, and back up `authority/`. Each step first reads the revocations from the fleet statement, so no new key reaches a revoked host even if `authority/` is an old copy.
-
-A step is refused until every server and device has run with the previous one's credentials; operators and monitors are not checked. `--force` lists the missing hosts and asks, and cuts them off until they install a current bundle. `rotate finish` signs the stored versions again itself, after which a coordinator that missed `switch` commits none. If hosts missed the whole rotation, first delete their `authority.pem`.
-
-The statement records each step and the rotation's new keys, so several operators can work during a rotation:
-
-| Case | Result |
-| --- | --- |
-| Two commands use one `authority/` | `rotate` waits for the other command, or that waits for `rotate`. |
-| A host was renewed with such a copy | The next step counts it as missing, unless it runs release 0.3 or earlier. |
-| An accountant, coordinator or store member is revoked after `switch` | It already holds new keys. `rotate finish` completes, names it and exits with status 1; run another rotation. |
-| An operator's credentials are two steps behind | That operator changes no statement until it has installed its current bundle. |
-
-Every bundle is signed, and has a number that grows with each step. A host refuses a bundle without a signature or with a lower number, and keeps the revocations that it already has. `dpsplit enroll renew BUNDLE` replaces such a bundle. If a finished rotation has retired its authority, sign the host's request again instead.
-
-### Protocol versions (trust.md)
-
-Every procedure call names its protocol version. A server refuses a version that it does not serve, and says which side to upgrade. The caller treats that as an outage and tries another server. `dpsplit status` counts the devices that are refused for an old version.
+The statement records each step and the rotation's new keys. Each step first reads the revocations from it, so no new key reaches a revoked host even if `authority/` is an old copy. Commands that use one `authority/` wait for each other. A host that was renewed with an outdated copy counts as missing at the next step. `rotate finish` signs the stored versions again itself, after which a coordinator that missed `switch` commits none. Every bundle is signed, and has a number that grows with each step.

@@ -77,59 +77,6 @@ About 3 s of each command decode the labels. Sending a table of that size to 160
 
 The procedure of `docs/buses.md` was also run with two RTSP cameras on one board. After a kill and a new boot ID they offloaded within 12 s, and a copy of their files beside them was refused. Their counts were not checked, because the mock cameras replayed the same clip, which a device does not release twice.
 
-## Details that left the manual
+## The comparison
 
-These describe commit 9908dcd4.
-
-### Groups (groups.md)
-
-`--label` can be repeated: the values of one key are alternatives, and every key is required. A label that no camera has is an error. `remove` takes exactly the labels of `set`. `dpsplit devices` shows each camera's present edge, state and version.
-
-### Settings (groups.md)
-
-| Setting | Effect | Where groups overlap | After `labels import` or an enrolment |
-| --- | --- | --- | --- |
-| `--edge NAME` | The edge replaces the board's own `--edge` as its home. The cameras start there, and running ones move while it has spare capacity. | The one that was set last applies. | It follows the labels. |
-| `--pause` | The cameras release nothing, and give local results with the reason `offloading_stopped`. Their time is missing in the counts. They get no further grant, are invited to no further round, and raise no `silent` alert while they run. Alerts about their frames end within a minute. | A camera is paused while any of its groups is. | It follows the labels. The command says how many cameras have resumed. |
-
-A home is a preference, so its cameras still leave an edge that is dead or overloaded. Remove the setting before you remove its edge. A camera learns of a pause from its edge, and then discards its queue. If the pause starts and ends while the camera has no link, that time is counted.
-
-### Try a version (groups.md)
-
-- Compare its cameras with the others, after enough traffic has passed. The rates are `-` until the first full minute has begun.
-
-The table has each class's tracks and crossings per observed hour of one camera or line, and the share of flagged time. Cameras see different streets, so compare each row's change from *before*, which is an equally long time before the setting, and at least an hour. The minute of the setting is left out. *Others* are the group's cameras without a version, or the fleet's if it has none.
-
-- End the trial in one of two ways. If step 1 had `--label`, give `groups remove` the same. `dpsplit groups list` shows the labels and the version `N`.
-
-### Versions (groups.md)
-
-A camera never loads a lower version or serial number than it holds, so weights that must follow later ones are committed again. Each commit aborts an open round.
-
-| Case | What happens |
-| --- | --- |
-| `remove`, while the group's version is above the serving one | The serving weights get a new number and serial number. This needs the key, and measures nothing. Other cameras download only that number. |
-| `models approve --withdraw-earlier` | It also ends the groups' versions, whose cameras follow the serving one. If that is lower, they give local results until `groups remove --version`. No group can get withdrawn weights. |
-
-### Storage and limits (groups.md)
-
-The command resolves the labels into a table, and signs it into the fleet statement. Each edge and accountant keeps that table, and looks a camera up once per session or grant. So the settings outlast an outage of the control plane, and a camera learns only its own.
-
-| Subject | Rule |
-| --- | --- |
-| Restore | It repeats later settings, and a group's version with its weights. A removal that was never confirmed is left out. If the statement has forked, the pauses of all branches apply. Without the change log, the servers' statement still holds, but import the labels again before the next change. |
-| An interrupted command | Repeat it. `groups list` exits 1 if an interrupted `labels import` has left the table outdated. |
-| Limits | 255 settings, of which 16 are versions, and about 470,000 cameras with any setting |
-
-### Times (groups.md)
-
-With 400,000 labelled cameras, a command takes 4 to 11 s, and a server's lookup 6 µs (`python -m benchmarks.label_cost`, one run on two cores of a loaded machine).
-
-These times run from the command's start until `dpsplit devices` shows the change on every affected camera. They are the range of five runs of `python -m benchmarks.group_changes --output-dir groups --fps 2` or `--fps 1`, with 1,500 cameras and all servers on those two cores.
-
-| Change | Seconds |
-| --- | --- |
-| Pause 1,000 cameras; resume them | 9 to 17; 4 to 9 |
-| Move 1,000 cameras | 5 and 9 in two runs. In the others, both edges lacked CPU time, and shed part of them. |
-| A version to 1% | 46 to 65, of which half measure the model |
-| Its rollback | 27 to 45 |
+`groups compare` leaves out the minute of the setting, so its rates are `-` until the first full minute has begun. *Others* are the group's cameras without a version, or the fleet's if it has none.

@@ -98,43 +98,24 @@ The first rule, a fixed share of the releases per object, flagged 30 frames/s fr
 share times the root of the frame rate is 0.7 to 1.2, so the rule is 1. It ignores speed: 9 to 14 fast objects are undercounted
 without a flag. So is whatever the detector does not see.
 
-## Details that left the manual
+## The counter's rules
 
-These describe commit 9908dcd4.
-
-### The head (accuracy.md)
-
-The head is a Bayesian filter that finds the objects among a release's decoys. A cell starts a track once later cells support it. A track has
-three motion models with perspective, and a session learns the speeds and sizes in each region of its picture.
-
-- A track's score reaches 0.25 only once decoys alone cannot explain it. Lines and zones count only such tracks, and other readers should too.
-  A track that crossed a line shortly before it reached that score is counted then.
-- A track can move from an object that vanishes to one that appears soon after. So a crossing in a gap of a steady track counts only if the
-  velocity before or after the gap is at least half of that needed. In the second case, the crossing is reported at least 1 s late. In a scripted
-  scene with such a gap after every walk, 0.2% of the walks still get a false backward crossing. The rule applies only while the state is clear.
-- A hidden track keeps its velocity. A person who walks behind a pole at the line for 1.5 s is counted in 99.8% of the scripted walks, and one who
-  vanishes 0.6 s before a line in about a quarter.
-- A person whose track ends beside that of a person who walks the same way is taken as hidden, and crosses lines with the other for up to 5 s.
-  That crossing has no track in the feed. A similar person who appears nearby cancels it.
+- A track's score reaches 0.25 only once decoys alone cannot explain it. Lines and zones count only such tracks, and other readers should too. A track that crossed a line shortly before it reached that score is counted then.
+- A track can move from an object that vanishes to one that appears soon after. So a crossing in a gap of a steady track counts only if the velocity before or after the gap is at least half of that needed. In the second case, the crossing is reported at least 1 s late. In a scripted scene with such a gap after every walk, 0.2% of the walks still get a false backward crossing. The rule applies only while the state is clear.
+- A hidden track keeps its velocity. A person who walks behind a pole at the line for 1.5 s is counted in 99.8% of the scripted walks, and one who vanishes 0.6 s before a line in about a quarter.
+- A person whose track ends beside that of a person who walks the same way is taken as hidden, and crosses lines with the other for up to 5 s. That crossing has no track in the feed. A similar person who appears nearby cancels it.
 - A release that reports a missed slot is no evidence, so tracks continue through it.
-- An abrupt stop or start can split a person's track. While the state is clear, both tracks share their crossings, unless both are walking.
-  A scripted person who pauses on a line has a wrong net count in about 1% of the walks, and one who starts to walk while hidden at a line is missed in 4%.
+- An abrupt stop or start can split a person's track. While the state is clear, both tracks share their crossings, unless both are walking. A scripted person who pauses on a line has a wrong net count in about 1% of the walks, and one who starts to walk while hidden at a line is missed in 4%.
 - A camera has up to 40 tracks. In the tests, an empty hour has no crossing, and a person who waits 90 s keeps one track.
-- The head takes about 3 microseconds per frame on an empty street, 14 on a typical one and 25 on PETS. That is CPU time for 1,000 sessions
-  on a shared AMD EPYC core. A camera's state is at most 73 KB at 15 frames/s, and 114 KB from 30 frames/s on.
+- The head takes about 3 microseconds per frame on an empty street, 14 on a typical one and 25 on PETS. That is CPU time for 1,000 sessions on a shared AMD EPYC core. A camera's state is at most 73 KB at 15 frames/s, and 114 KB from 30 frames/s on.
 
-### The start of a session (accuracy.md)
+## The start of a session
 
-Every takeover starts new tracks. Parked cars share few cells, which a moving track could connect. So while a new session has more tracks than the
-device's object count explains, those with gaps and an uncertain position slow down and cross no line, unless their class has few tracks. These are the mean false crossings of three
-lines between scripted cars, in 12 sessions at the cap:
+[Parked cars](counts.md#parked-cars-at-the-start-of-a-session) give a new session false crossings. These are the means of three lines between scripted cars, in 12 sessions at the cap:
 
 | Parked cars | First 20 s | Next 70 s | Of these, without a flag |
 | --- | --- | --- | --- |
 | 40, as many as a camera has tracks | 13.3 | 6.5 | 0 |
 | 20, when the device starts too and does not yet know that they stand | 10.2 | 0 | 1.2 |
 
-A new session also misses crossings, so the first 5 to 6 s after a takeover have the flag `takeover`. In replays that start one every 10 s,
-new tracks cost 0.3 to 1.6 s of counts on the fixed
-cameras with right counts, and 1.7 to 3.7 s on `shopfront`, `tram_stop`, `entrance` and `stroller`, whose tracks always have gaps. The rule for
-gaps adds up to 0.3 s to each start, and about 1 s on `stroller` and `night_street`.
+A new session also misses crossings. In replays that start one every 10 s, new tracks cost 0.3 to 1.6 s of counts on the fixed cameras with right counts, and 1.7 to 3.7 s on `shopfront`, `tram_stop`, `entrance` and `stroller`, whose tracks always have gaps. The rule for gaps adds up to 0.3 s to each start, and about 1 s on `stroller` and `night_street`.

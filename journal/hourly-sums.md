@@ -105,35 +105,6 @@ With LZ4, and with a day's shards planned once (0.31 to 0.16 s), the service too
 - The open hour needs a compiled pass, or a version per minute so that most of it can be in a file too.
 - A command takes 0.7 to 1.1 s to start here, which is over half of the aim for a camera's year.
 
-## Details that left the manual
+## Background work
 
-These describe commit 9908dcd4.
-
-### Hourly sums (counts.md)
-
-Five minutes after an hour's end, each feed service sums its minutes into Parquet files in `data/feed/NAME/hourly`. They are kept for `hourly_retention_days`, by default two years, and the minutes for 90 days. A query takes an hour from a file if the hour lies within one interval, and all other time from the minutes.
-
-| Situation | Effect |
-| --- | --- |
-| A late report, a copy from a peer or a restore changes an hour | Queries use its minutes at once, and the file is written again. |
-| A time zone such as India's, whose hours start at minute 30 or 45 of UTC's | Run the feed services in that zone, with `TZ`. From then on, they store both parts of each hour. |
-| A file differs from its checksum | No query uses it. It gets the suffix `.damaged`, and is written again from the minutes or from a peer's file. Without either, its time is missing, and the service is unhealthy until `dpsplit feed restore FILE` or the file's deletion. Queries verify what they read, and a service verifies one further file every 5 s. |
-| A service is new, or has lost its disk | It copies its peers' files. `dpsplit backup` includes them too, but `dpsplit feed backup` does not. |
-
-### Query times (counts.md)
-
-`python -m benchmarks.count_queries --data-directory DIR` stores uneven counts of 40,000 cameras with two lines and a zone each, and checks every answer. It stores a month for all cameras, and a year for the sixteenth that shares the queried camera's files. One feed service answered, with no edge reporting. Each query ran three times on eight cores (`taskset -c 0-7`) of a 32-core AMD EPYC virtual machine, whose only other work was a camera benchmark on eight other cores. On a busy machine the queries took up to 2.5 times as long. These times are of files in Zstandard. The present files are in LZ4, with which the district's month took a tenth to a quarter less CPU on three shared cores.
-
-| Query, ending with 59 minutes of the open hour | Command, s | API, s | The service's CPU, s |
-| --- | --- | --- | --- |
-| A camera's year, by day | 1.31 to 1.55 | 0.56 to 0.62 | 2.9 to 3.8 |
-| The largest district's month, by hour | 3.2 to 3.6 | 2.4 to 2.7 | 16 to 18 |
-| The fleet's month, by hour | 5.2 to 6.1 | 5.0 to 5.3 | 32 to 37 |
-| The same without the open hour | 4.0 to 4.4 | 3.3 to 3.8 | 19 to 21 |
-| The fleet's month, by district and day | 6.1 to 6.4 | 5.2 to 5.7 | 36 to 38 |
-
-A sum reads the files of all cameras, so a district costs half of what the fleet does. The files take 77 MB a day. Deriving an hour took 28 s of one core, so this fleet's 90 days take about 17 hours after an upgrade, during which the older hours are read from their minutes.
-
-`python -m benchmarks.position_cost --data-directory DIR` has 30 days of 1,000 buses with a position every 30 s, and also gives the errors of the cells. In one run on three shared cores, importing its 3.1 GB took 62 s. A month's cells took 41 to 55 s through the command or the API, a week's 9 s on the page, and a day's 4 s.
-
-`python -m benchmarks.label_cost` imported six labels for each of 400,000 cameras in 13 s, exported them in 4 s, and changed one camera's in 0.7 s, in one run on two cores of a busy Intel Xeon.
+Besides the files that queries read, a service verifies one further file every 5 s. At 28 s of one core per hour, deriving 90 days of 40,000 cameras takes about 17 hours after an upgrade, during which the older hours are read from their minutes.

@@ -43,16 +43,4 @@ Of 67 generated variants of a sample, 41 read like the original. 15 were refused
 - Prefixing every cell that starts with `-` would turn each western longitude into text. A plain negative number is therefore not escaped.
 - At enrolment an empty cell changes nothing, and at an import it removes the label. Replacing a board with an old fleet file should not erase later labels.
 
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### Labels (counts.md)
-
-Every column besides `device_id` is a label. An empty cell removes its label, and cameras and keys that the file lacks stay as they are. Enrolment takes the same columns, and there an empty cell changes nothing. Every row is checked before the first change, and an interrupted import is completed by repeating it.
-
-| Subject | Rule |
-| --- | --- |
-| Values | They are text, so `007` differs from `7`, and `North` from `north`. Runs of white space become one space, and accents are stored in Unicode's NFC. |
-| `latitude`, `longitude` | Decimal degrees, with a point or a comma, and a sign or `N`, `S`, `E` or `W`. A camera has both or neither. |
-| Limits | 64 labels per camera, keys of 64 and values of 256 characters. A file has at most 64 MiB and 1,048,576 lines. All labels together take at most about 256 MiB compressed. |
+In a value, runs of white space become one space, and accents are stored in Unicode's NFC. A coordinate can have a decimal comma, and `N`, `S`, `E` or `W` in place of a sign. A camera has both coordinates or neither.

@@ -86,41 +86,3 @@ In phase, the goal of 99% was met in two of three runs. The third lost its frame
 ## What stands in the way
 
 In phase, the median result takes 138 ms, so the waits are at their limit. Eight keyframes that coincide take over 40 ms on two cores. Behind 90 ms the replies arrive two periods after their capture, in the middle of another eight frames' work. Of the 5.5 ms per frame, only 2.5 are decoding and the network. In a profile on a busier host, the event loop took 1.5 of 8.2 ms, the output 0.7, the digests and their history 0.8, and receiving and depacketizing 0.7. Most of that holds the interpreter lock, so the second core helps little. The next steps are a process per core, or results that are built outside the cameras' process.
-
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### The file (multiple-cameras.md)
-
-Each key is an option of `dpsplit serve device`, written with underscores or hyphens. A relative path counts from the file's directory.
-
-| Key | Default | Meaning |
-| --- | --- | --- |
-| `calibration` | `calibration.toml` beside the configuration, if it exists | Masks. The default applies to every camera that names none. |
-| `output`, `feed_output` | None | Files on the board, to which results are appended |
-
-A mistake in the file ends the command with status 2 before any camera starts. The message names the key, and never shows an address.
-
-### Failures (multiple-cameras.md)
-
-| Event | What happens |
-| --- | --- |
-| An RTSP camera does not answer, or refuses its password | It is tried again, also at the start. The others run. |
-| A live camera fails otherwise: it is unplugged, changes its frame size, or has unusable credentials | The cause is logged, and that camera starts again every 5 s. A new run forfeits the previous one's grant. |
-
-### The unit (multiple-cameras.md)
-
-`dpsplit export-templates` writes `dpsplit-cameras.service` and an example of the file. The unit takes the place of `dpsplit-device.service`, and has the same protections. It allows the real-time priority that keeps pixel work from delaying a release.
-
-### Capacity (multiple-cameras.md)
-
-`network = "auto"` counts the cameras per core. Eight cameras on two x86 cores get the small network, which is less accurate.
-
-The first row has three runs of 20 s on two cores, with eight H.264 streams of 640 x 360 at 15 frames/s, behind a round trip of 90 ms. The servers and the streams had six more cores of a 32-core AMD EPYC virtual machine, whose only other work was a query benchmark on eight other cores. The service took 351 to 418 MiB, and its frame histories can add 48 MiB. A camera that takes part in a round starts a further process.
-
-| The cameras' frames arrive | Offloaded within 150 ms |
-| --- | --- |
-| Together (`--in-phase`) | 97.8 to 99.8%, in six runs of 30 s with all other cores in use |
-
-Cameras in phase leave no spare time on two cores: on a busy Xeon, 55% to 98% of their frames were on time. They get fewer results on time without real-time priority, and none with `network = "large"`.

@@ -86,28 +86,13 @@ A script passed one district's reports through the builder and a service's state
 
 A near person's labelled feet are below the picture, where the benchmark's lines had ended. `stroller` has 130 crossings and not 105. Its counter's error is 28% and not 17%, and that of the feed's tracks 13% and not 34%, in one run. PETS gains one crossing; a new run of its feed's tracks had 13%, where the previous one had 6%. Cached observations hold the old crossings, so delete them.
 
-## Details that left the manual
+## Reading the totals
 
-These describe commit 9908dcd4.
+The error of the movements is summed over each pair of lines. A right total can hide errors that cancel: on `entrance`, most counted tracks match no labelled person's position. A visit ends after 1 s outside its zone, and an object that stands for the whole interval adds to the dwell time and not to the visits.
 
-### Tracks, movements and visits (counts.md)
+With a takeover every 10 s (`benchmarks/object_counts.py --takeover-interval-s 10`), `pets` has 12.7 tracks, a dwell time of 7.3 s and 94 movements. The vehicles lose 13% to 17% of their tracks, and 10% to 18% of their movements.
 
-| Kind | Needs | A row has | `count` |
-| --- | --- | --- | --- |
-| `track` | Nothing | A class | The objects that appeared, lasted 0.5 s and moved half of their size in the picture. On a bus, that gives the cyclists seen. |
-
-- An object is the same one after up to 3 s without a track, if it returns where it was expected and the scene is not flagged. A visit ends after 1 s outside the zone.
-- After a takeover, the objects in view are not counted again. A movement whose lines were crossed in two sessions is lost.
-
-### Tracks, movements and visits (accuracy.md)
-
-`python benchmarks/object_counts.py --data-directory DIR` gives the means of 24 runs of the production controller, head and counter, with one zone per camera. The error of the movements is summed over each pair of lines, like that of crossings. The people have their authors' trajectories, which include distant and hidden ones. The vehicles' movements are model-labelled, and no vehicle has a labelled track or dwell time. No constant was fitted to the last four cameras.
-
-- A right total can hide errors that cancel: on `entrance`, most counted tracks match no labelled person's position.
-- An object that stands for the whole interval adds to the dwell time, and not to the visits.
-- With a takeover every 10 s (`--takeover-interval-s 10`), `pets` has 12.7 tracks, a dwell time of 7.3 s and 94 movements. The vehicles lose 13% to 17% of their tracks, and 10% to 18% of their movements.
-
-**Cyclists seen** were right on average, but these clips hold only six cyclists, only one clip is from a vehicle, and the first three also guided the model's settings. Crowds of pedestrians give some false ones. Check a route's figure against a manual count before you rely on it.
+`benchmarks/cyclist_counts.py` gave these in 24 runs each:
 
 | Camera | Seconds | Cyclists, model-labelled | Counted: the mean, and the range |
 | --- | --- | --- | --- |

@@ -74,20 +74,3 @@ At 400,000 cameras, the pass over the table took a quarter of each feed service.
 - A camera whose sessions last under 15 s, or that has under 0.6 frames/s, gets no alert of its own.
 - A datagram that an edge's kernel drops counts for the link.
 - A hedge's timely reply counts as its first edge's late one.
-
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### Frames on time (control-room.md)
-
-| Cause | Frames |
-| --- | --- |
-| `link` | No reply came, or the reply was late and the network took longest beyond its 110 ms. |
-| `edge` | The edge refused the release, the camera backed off after refusals, or the edge took longest beyond its 15 ms. |
-| `board` | The frame missed its slot, or the slot's wait took longest beyond 46 ms. |
-
-A camera is *late* while its share was under 90% in three of the last four intervals of 5 s, and a district likewise under 95%. One stall therefore raises no alert. With an RTSP camera on a busy machine (`python -m benchmarks.late_alerts`), `slow_link` and `slow_edge` took at most 21 s, `slow_board` 29 s, and `late_frames` 44 s. The share was within 5 points of the camera's own results, except once on an overloaded board: 15% for 1%. `python -m benchmarks.timeliness_cost` measures under 1 microsecond per camera and second for a worker, and less for a feed service.
-
-- Missed slots and the network depend on the pixels, so the edge estimates them from noised cells. That moves a healthy camera's share by a few tenths of a point, and averages out over a district.
-- A reply that reaches the board in time counts as on time, also if the board then writes its result too late.

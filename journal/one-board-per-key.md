@@ -23,10 +23,4 @@ account. That is about 1,140 writes/s at 40,000 cameras.
 write of an operator's change. A device could always have done that to its own revocation, by raising its frame count. After a
 conflict the operator now writes the revoked key alone, and accountants refuse it from the next policy poll.
 
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### Board replacement (operations.md)
-
-Never start a disk image that was taken from the last kind while it runs: until that board's next grant, the image can pass for its later boot. The last kind waits for its lease if its data directory is volatile or read-only, if the key's file was changed, as by `chown`, or if the power failed before a new grant was saved. An accountant that has just started waits a whole lease before it admits a board that it does not recognise. A restore can lose a lease. Its holder takes it again within a minute of its edge serving the restored model, or at its next renewal if it has a group's version, and a board that was already waiting waits up to 20 minutes more.
+With leases of 20 minutes, an accountant that has just started waits a whole lease before it admits a board that it does not recognise. A restore can lose a lease. Its holder takes it again within a minute of its edge serving the restored model, or at its next renewal if it has a group's version, and a board that was already waiting waits up to 20 minutes more.

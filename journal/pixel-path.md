@@ -159,12 +159,3 @@ The goal is missed by a quarter of the CPU time, before any round. Each frame wa
 ## What stands in the way
 
 By `perf`, the kernels are 7% of a device's CPU time with the small network, and the interpreter 45%. A sample of the Python stacks is flat: no function outside the detector has more than a few percent. The cost is the first touch of each function's code and objects after a sleep, at about 240 ns per cache miss on this host. In the pixel path, about 15 calls of kernels and their wrappers remain. One kernel from the network's codes to the objects could save an estimated 0.2 ms, but the audit needs the distribution in between.
-
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### The first start (boards.md)
-
-Later starts load the code from a cache, which is beside the package, or in `NUMBA_CACHE_DIR`. The systemd units use `/var/cache/dpsplit`. Without a writable
-directory, every start compiles and logs a warning. An upgrade can compile again. To compile in advance, run this on the board, as the device's user:

@@ -46,20 +46,11 @@ A still object has a quarter of the weight in the order and in the status count,
 speed. That gains 0.02 on PETS, and a walker keeps its track beside 20 parked cars.
 It costs the device 0.04 to 0.35 ms per frame on a loaded machine; a first version with every candidate above 0.1 took 0.15 to 0.9.
 
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### Adaptive noise (accuracy.md)
+## The controller on quiet scenes
 
 | Camera | Spend, relative to the cap | Tracks at the cap | Tracks with the controller |
 | --- | --- | --- | --- |
 | Synthetic, an object 5% of the time | 0.31 | 1.00 | 1.00 |
 | Synthetic, 20% | 0.57 | 0.99 | 0.98 |
 
-### Synthetic scenes (accuracy.md)
-
-`dpsplit evaluate --profile P` releases every frame of the simulator's scenes at the cap. Each cell is
-mAP50 / cyclist recall at 90% precision, by day, for one seed. The device scores 0.97/0.96, and the reply without any noise 0.94/0.90.
-
-With `--data`, each still image is released 17 times, as if a camera had shown it for a second.
+On the synthetic scenes of `dpsplit evaluate`, the reply without any noise has an mAP50 of 0.94 and a cyclist recall of 0.90. With `--data`, each still image is released 17 times, as if a camera had shown it for a second.

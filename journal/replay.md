@@ -103,30 +103,3 @@ Two cameras differ by about 1% over 11 minutes from their noise alone. No frame 
 - **The queue is in memory.** A bus that is switched off in an underground depot loses its last minutes.
 - **An edge has one tracker,** of about 50 segments a second, and an edge without idle CPU time replays nothing.
 - **`--feed-output` gets no replayed frames.** Behind a round trip of 1.5 s its lines are 3 to 9 s late, as they were before, although no frame is lost.
-
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### Dead zones (buses.md)
-
-To check a route, start the board 15 minutes before the tunnel if it has just been restarted several times, as in a roll-out. After three short runs, its grant covers less until then, and its log says so.
-
-- Wait a minute after the bus has left the tunnel, or longer if many cameras return together. Its log then says `the feed has stored every replayed release`.
-- *Operator:* check that `missing_s` is 0 for the tunnel's minutes. The current minute always lacks its last seconds, and the flag `takeover` is normal.
-
-| Subject | Rule |
-| --- | --- |
-| Budget | Without replies, a camera cannot tell an empty street, and spends the cap. A budget plans for that. Releases that are never replayed stay charged. |
-| Live frames | The upload starts at 8 times real time, and rises to 32. It slows, to as little as twice, when it lengthens the live round trip. It waits while the edge is busy or refuses releases, and makes no call meanwhile. An edge tracks replays only in idle CPU time, and in one process. They cost 1.4 times as much as the same live frames. |
-| Failures | The camera keeps each part until a feed service has stored it, and otherwise sends it to its next edge. |
-| A stop, a pause, a revocation, a withdrawal of weights or a restore | The camera discards its queue. Edges refuse the replays of a stopped, paused or revoked camera. |
-| Mean occupancy | It omits about 3 s at each end of a dead zone, which an edge may have counted already. |
-| Video files | They are not replayed, and release nothing without a link. |
-
-| Test | Result |
-| --- | --- |
-| An RTSP camera without a link for 30 s or 10 minutes, against a connected one on the same video | On two videos, the counts of those minutes differ by up to 2.3%. All time is observed within 45 s of the return. On an uplink of 256 kbit/s, a replay of 2 minutes made 3 live frames late. |
-| The same payloads of six videos with and without a gap (`experiments/replay/measure_gap_counts.py`) | A gap of 10 minutes loses up to 0.7% of its crossings, and 3.3% on `shopfront`. One of 30 s loses up to 1.3% on four videos, and 9% on `bridge` and `shopfront`, as a takeover does. |
-| 128 simulated cameras on recorded round trips from moving cars | 99.8% of the time is observed. |
-| dead_zone.toml, scaled to 600 cameras | The others stay 99.97% on time. The replay of 200 cameras' 5 minutes takes about 85 s. |

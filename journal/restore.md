@@ -64,34 +64,11 @@ of the store, that took 3.5, 3.5 and 3.6 s against 5.2, 5.2 and 5.0 s on SQLite,
 | `dpsplit backup` | 3.6 s | 4.6 s |
 | `dpsplit restore`, with the start of the store | 13.7 s | 9.6 s |
 
-## Details that left the manual
+## Later rules
 
-These describe commit 9908dcd4.
-
-### Backup (storage.md)
-
-Run `dpsplit backup FILE` hourly, because a restore charges for the time since. The file holds the store, with the lines, zones and labels, and all counts, hourly sums and ended incidents. If no service of a partition answers, the file is written without its counts, and the command exits with status 1, unless it can read the database of that partition's only service on this machine. A backup never replaces a file, and of two with one name, the second is refused. A restore merges the counts into the feed services', whatever their partitions, and never lowers or doubles one. The file holds no private key, so also copy `authority/`, `credentials/` and `dpsplit.toml`.
-
-A large fleet's counts take long to read. Add `--without-counts` to all but one backup a day, and give each backup `--base` with the previous file of its kind, in the same directory. It then leaves out what earlier files hold, and prints their names. Keep those under their names, because a restore reads them too. The next backup reads the content of a missing file again.
-
-| Left out | Files to keep | A restore, if one is missing or damaged |
-| --- | --- | --- |
-| The weights and manifests of all but the last 4,096 to 8,192 versions and the serving one | One for every 4,096 versions, or four weeks | Is refused before any change. With `--versions-lost` it proceeds without them. |
-
-A command that was killed or timed out may or may not have committed. The next command on that machine finds out; otherwise the restore names the action, and charges as if it had committed. It applies a revocation, a stop, an enrolment, `groups set` or `budget open`, and leaves out a raise, a resume, `groups remove` or `fleet publish`. It skips an action that a later one in the backup or the logs shows to have failed. A camera keeps its latest profile. If two changes within 60 s were logged before version 0.4, or on both sides of a rollback, the stricter one stays.
-
-A restore needs the log of every operator who has acted or holds a certificate. For an operator on another machine that has never written a log, create an empty file. A log is refused if it confirms a change whose line is damaged. With `--change-log-lost` it asks, and then proceeds without the log. You must then repeat the lost revocations, and a device that is enrolled or opened again gets a full budget if it has also lost its disk or key.
-
-### Restore (storage.md)
-
-On one machine, stop `dpsplit up`, run `dpsplit restore FILE`, and start it again. The command starts the store itself only if both the configuration and the published addresses have it on 127.0.0.1. On several machines:
-
-Until the restore has completed, the store refuses every other command except `enroll operator`.
-
-| State | After a restore |
-| --- | --- |
-| Training budget | Charged for each round that could open, at the most that a coordinator plans: by default rho 0.0625 of 8, and less after each finished round |
-| Frozen ledger | Unchanged, unless the backup and every logged change of that camera precede the upgrade. Then it is charged the most that the earlier release could spend. |
-| Numbers | Versions, rounds and approval serial numbers continue from the count of seconds since 2025, and above those of every logged restore. Incarnations continue from 10,000 times that. |
-
-`--stopped-at` leaves the time after the old store stopped uncharged, and is refused if a change log confirms a change of an account over 60 s later. The charge is an upper bound under three conditions: the servers' and operators' clocks agree within 60 s, no camera of release 0.3 moved to a weaker profile after the backup, and the coordinators planned their rounds by the present `[rounds]` table. Each camera also keeps the sum of its grants and receipts on its own disk, and its next request raises an account that shows less. Two promises do not hold across a restore: the recorded spend can be far above the actual one (B6), and versions that were trained after the backup are lost (M3).
+- A command that was killed or timed out may or may not have committed. The next command on that machine finds out; otherwise the restore charges as if it had. It skips an action that a later one shows to have failed.
+- A camera keeps its latest profile. If two changes within 60 s were logged before version 0.4, or on both sides of a rollback, the stricter one stays.
+- A round is charged at the most that a coordinator plans; [budgets in epsilon](budget-unit.md) says why.
+- A frozen ledger is unchanged, unless the backup and every logged change of that camera precede the upgrade. Then it is charged the most that the earlier release could spend.
+- Versions, rounds and approval serial numbers continue from the count of seconds since 2025, and above those of every logged restore. Incarnations continue from 10,000 times that.
+- `--stopped-at` is refused if a change log confirms a change of an account over 60 s later.

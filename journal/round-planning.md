@@ -33,18 +33,12 @@ Blobs lie under their version number and not under their digest alone. With shar
 
 A committed manifest drops the receipts' signatures, sealed seeds and value digests, which the helper has verified by then: 49 bytes per contributor in place of 196.
 
-## Details that left the manual
+## Invitations, shares and charges at 0.4.0
 
-These describe commit 9908dcd4.
+In a large fleet, the coordinator ranks a random sample of eight times `max_invited_count`. A device that does not upload is invited again after a delay that doubles up to 127 rounds, or sooner if the round has room. Such devices displace others from at most a quarter of the invitations above 200. If a round aborted for missing uploads, 200 devices that have not missed an invitation end the delay before the next.
 
-### Training rounds and approval (rounds.md)
+If its training frames take more than a fifth of a round, a device captures the next round's at once, and its first round's when it starts. If its edge loses the upload, or after a restart, it resends the same bytes, for which the close waits up to 15 s.
 
-- The coordinator signs the parent version, the clip norm C, the noise multiplier z and the planned number of uploads N. It invites at most `max_invited_count` online devices whose profile allows the charge and that have video, those with the most budget first. In a large fleet it ranks a random sample of eight times as many. A device that does not upload is invited again after a delay that doubles up to 127 rounds, or sooner if the round has room. Such devices displace others from at most a quarter of the invitations above 200.
-- A device refuses a round that exceeds its own configuration. At a random time it takes `training_frame_count` frames, each with the one before it, and clips their gradient. A failed or late gradient is zero. If those frames take more than a fifth of a round, it captures the next round's at once, and keeps them in memory until 60 s after the close at most, unless that round has opened. Such a device captures its first round's frames when it starts.
-- It adds its noise share, a norm proof and a mask, and is charged a rho of 1/(2z²). If its edge loses the upload, or after a restart, it resends the same bytes, for which the close waits up to 15 s.
+A share has the deviation zC/sqrt(N), reduced until the noised update is at most 1.2 C long (up to 1.8 C above z = 27), because a hostile device can use all of that length.
 
-After three consecutive aborts, the next round waits for one interval, and that delay doubles up to 32 intervals, because aborted rounds stay charged. `dpsplit rounds resume` ends the delay. If uploads were missing, so do 200 devices that have not missed an invitation.
-
-A share has the deviation zC/sqrt(N), reduced until the noised update is at most 1.2 C long (up to 1.8 C above z = 27), because a hostile device can use all of that length. The shares are about 1% of the variance (zC)², so they do not protect an update if the helper colludes with the operator.
-
-The charge is the median budget divided by the uploads that it must still cover. With `planned_round_count`, z is constant; otherwise it starts at 2.83 and grows by 1 every 45 uploads, up to 64. Devices whose profile or budget cannot pay it are left out, unless they are over a quarter of the margin between 200 and the first 300 invitations; then their limit sets the charge. A budget below half of the charge lowers it only if the round would otherwise lack 200 devices. A device refuses a charge above rho 0.022 (`strict`), 0.26 (`balanced`) or 6.75 (`accurate`).
+The charge is the median budget divided by the uploads that it must still cover. Devices whose profile or budget cannot pay it are left out, unless they are over a quarter of the margin between 200 and the first 300 invitations; then their limit sets the charge. A budget below half of the charge lowers it only if the round would otherwise lack 200 devices.

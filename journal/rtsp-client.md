@@ -48,39 +48,12 @@ One thread reads, decodes and detects, so a frame can wait in the socket. The cl
 
 `tests/support/rtsp_fuzzing.py` plays bytes to the client, the depacketizer and the decoder, from four valid sessions. It accepts only a `DpsplitError` without the password. Three runs of atheris with about 230,000 inputs in all found no error; the last, of 115,000, ran on the final parser. Setting up the mocks limits it to about 250 inputs a second, so this is a modest run.
 
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### Sources (cameras.md)
-
-A file has no time of day, so a deployment stores no counts from `detect FILE`, nor from a URL that plays a recording of a stated duration. `serve device` plays either as a camera, and its crossings count at the present time. It starts once it can offload, or after 2 s, and shortens a gap between timestamps to 30 s.
-
-A live source reconnects after a 5 s stall or a 2 s lag, discards its first second, and waits up to 600 s for a keyframe. A delay that grows by the same amount with every frame while the decoder waits, as with a slow camera clock, is no lag, unless the camera's RTCP reports are late too. A URL that plays a recording of a stated duration ends like a file, or with status 1 if two playbacks stop early at the same frame. Lost frames have no result. A service also waits for an RTSP camera that does not answer at the start, unless the camera refuses the password. Cameras lock an account after a few failures, so during a run, and at a start under systemd, a refused password is tried again after 10 s, 1 minute, 10 minutes and then every 30. If a camera becomes faster than it was at the start, the device begins a new run at that rate within 15 s, which forfeits its grant; without an accountant it keeps its rate. A device stops if its source changes the frame size; a service then exits with status 1, so that it is started again.
-
-No frame is released twice, except a frozen or looping picture with new timestamps. An accountant recognises a file by a keyed digest of its first images, also after the file is remuxed or extended. It thereby learns which of a device's files start alike. One device can read up to 1,000 different files, and further files need another enrolled device. A re-encoded file is charged again. A part that another file has held, as in joined clips or a trimmed copy, is charged again but not released, up to its next keyframe: the device recognises its last 262,144 keyframes that motion follows, or twice as many frames of Motion JPEG, by digests in `keyframe-history-1.bin` of its data directory. A segment that a file holds twice with the same timestamps is released once, and its second time is missing from a service's counts. `detect` also recognises one with new timestamps, unless it is still; a service plays it as a loop, and releases it again. A gap in its timestamps counts as frames that a later copy may hold, so a second run of such a file labels as many more frames `repeated_frame`. If a file is replaced while the device starts, the command starts again with the new one. A file that is overwritten later ends the run with status 1.
-
-An RTSP server may begin a connection with cached frames, or play a recording again. The device recognises the last 524,288 frames of earlier connections and runs, by digests in `frame-history-1.bin` of its data directory. A stream and its recording in a file are recognised in each other, and a live stream that loops such a file loses one cycle. These digests, like a file's, cover masked pixels too. Such a frame keeps its slot and its charge. Its release is that of a missed slot, so its time is missing from the counts. If that file cannot be written, a recording is not released, and a live stream is.
-
-### RTSP cameras (rtsp.md)
-
-A device reads H.264 and H.265 with its own RTSP client, which passes a frame to the decoder as soon as its last packet has arrived. FFmpeg reads Motion JPEG and other codecs. Cameras and video describes reconnection, recordings and repeated frames.
-
-### Setting up a camera (rtsp.md)
-
-| Setting | Value | Otherwise |
-| --- | --- | --- |
-| Transport | RTP over TCP, also called interleaved | A camera that offers only UDP is refused, with that cause. |
-
-Write the address as `rtsp://USER:PASSWORD@HOST[:PORT]/PATH`, with `/`, `?` and `#` in the password as `%2F`, `%3F` and `%23`. No message shows the address, or text from the camera.
-
-### Connections (rtsp.md)
+## What the client accepts
 
 - The client answers a Digest challenge with MD5, SHA-256 or SHA-512-256, and a Basic challenge only if there is no other. It sends a wrong password once per connection.
-- Up to five redirects are followed, with the same password. A redirect from `rtsps://` to `rtsp://` is refused.
+- Up to five redirects are followed, with the same password, within 10 s.
 - At least every 5 s, the client sends an RTCP receiver report and, in turn, `OPTIONS` or `GET_PARAMETER`. Any of them renews a session.
-
-### Cameras that deviate from the standards (rtsp.md)
+- A message's headers and its body have at most 64 KiB each, and a frame 4,096 NAL units.
 
 | The camera | The device |
 | --- | --- |
@@ -92,11 +65,12 @@ Write the address as `rtsp://USER:PASSWORD@HOST[:PORT]/PATH`, with `/`, `?` and 
 | Has wrong parameter sets in its description, or names H.264 for H.265 | Uses those in the stream. |
 | Mixes in packets of another type or session, also inside a response | Ignores them. |
 
-### Limits (rtsp.md)
+## Reconnection and repeated frames
 
-| Item | Limit |
-| --- | --- |
-| Headers of a message, and its body | 64 KiB each |
-| A compressed frame | 16 MiB and 4,096 NAL units |
+A live source reconnects after a 5 s stall or a 2 s lag, discards its first second, and waits up to 600 s for a keyframe. A delay that grows by the same amount with every frame while the decoder waits, as with a slow camera clock, is no lag, unless the camera's RTCP reports are late too. A URL that plays a recording of a stated duration ends like a file, or with status 1 if two playbacks stop early at the same frame.
 
-A stream that exceeds a limit ends the connection with an error that names it. `python -m tests.support.rtsp_fuzzing DIRECTORY` fuzzes the client and its decoder with atheris.
+`serve device` starts a recording once it can offload, or after 2 s, and shortens a gap between its timestamps to 30 s.
+
+A segment that a file holds twice with the same timestamps is released once, and its second time is missing from a service's counts. `detect` also recognises one with new timestamps, unless it is still; a service plays it as a loop, and releases it again. A gap in its timestamps counts as frames that a later copy may hold, so a second run of such a file labels as many more frames `repeated_frame`. If a file is replaced while the device starts, the command starts again with the new one.
+
+A stream and its recording in a file are recognised in each other, and a live stream that loops such a file loses one cycle.

@@ -39,18 +39,6 @@ An observer could average over several warps, so nothing may renew one.
 - The secret is an HMAC of the private scalar, not of the key file, whose line endings a copy can change.
 - A temporary cluster has a new key in every run, so all of a user's runs share one stored secret. If that file cannot be written or is damaged, `detect` stops: a silent replacement would be a new warp.
 
-## Details that left the manual
+## The masks' file
 
-These describe commit 9908dcd4.
-
-### Masks (cameras.md)
-
-Each `--mask` is X,Y,WIDTH,HEIGHT. Put an address that contains a password into `DPSPLIT_SOURCE` instead of the command line. The command writes `calibration-preview.png`, asks you to look at it, and saves the masks once you confirm. The preview is a raw frame, so it is deleted after your answer. The command replaces every mask of an existing file, and first names those that it removes.
-
-An enrolled device reads `calibration.toml` beside its configuration when it starts, in `serve device`, `detect --config` and Python alike. If the configuration is a symbolic link, the file may be beside the link or beside its target; two different files are refused. Cameras that share a directory would share that file, so give each of them a file of another name with `--calibration`. A device refuses a source whose frame size differs from the calibration's, because the masks would cover other pixels. A calibration also stores the orientation of its preview. Every frame of a live source gets that orientation, and a file with another one is refused. Otherwise the first frame's orientation applies to all.
-
-### The secret warp (cameras.md)
-
-Before the detector reads a frame, the device shifts its pixels by about half a pixel of 256 x 192, and multiplies them by a faint pattern. Both are secret and permanent. They make it harder for an observer who has a copy of the video to predict how a face would move a box; the audit measures the effect.
-
-An enrolled device derives the secret from its private key, so restarts, an empty data directory and certificate renewals keep it. A new key gives a new warp. Unless `enroll request` has generated the key, the secret also depends on `/etc/machine-id`, and on `warp-salt-1`, which the device creates beside the key; never delete that file, or copy it off the board. Where that directory is read-only, in memory or on an overlay, the device has no salt, and warns. Temporary clusters share the secret in `$XDG_STATE_HOME/dpsplit/warp-secret-1`, by default under `~/.local/state`.
+If the configuration is a symbolic link, `calibration.toml` may be beside the link or beside its target; two different files are refused. A calibration stores the orientation of its preview, and every frame of a live source gets that orientation. Without a calibration, the first frame's orientation applies to all.

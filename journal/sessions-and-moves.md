@@ -99,15 +99,11 @@ With one RTSP camera behind a shaped link, 95% of the frames reached the feed at
 
 `test_promises_hold_under_partial_failures` failed on another machine, because a fault of edge 0 at 32 s met no device. Its devices had left it at 2.8 s, and refused it for 15 s. The other edge asked them to return 20 s after their *standby* sessions had opened, which is before time 0. On our machine that was at 18 s, just late enough. After a start that is a second slower, the devices refuse the request, and the next one comes 20 s later. In a running fleet, standby sessions are old, so the first request was always wasted. The interval now counts from the promotion. The test is unchanged.
 
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### Standby sessions (failures.md)
+## The constants at 0.4.0
 
 Within 2 s of its first session, a device opens a second one with another edge. After slow handshakes it waits for up to four times as long as they took, and at most 30 s. This standby session reserves no capacity, counts nothing, and gets a heartbeat every 5 s.
 
-A device leaves its edge only through a *trial*, in which it sends the same release to both sessions at the same instant. The copy, or *hedge*, costs no privacy budget, and its reply saves the frame. A delay of the device's own link affects both sessions alike, and so moves nothing. The standby gains a point when it is better, and loses three when it is worse or fails too.
+In a trial, the standby gains a point when it is better, and loses three when it is worse or fails too.
 
 | The device's state | Cause | The standby takes over after |
 | --- | --- | --- |
@@ -125,17 +121,7 @@ A device leaves its edge only through a *trial*, in which it sends the same rele
 | Wait after a trial that moved nothing | 2 s per heartbeat, up to 8 s, and 5 s per hedge; at most 60 s in all. It ends after 3 s without a timely result. |
 | Silence that ends a session | 3 s, or four timeouts. For a standby whose primary answers, 1 s. |
 
-Track identifiers change at a takeover. Only the session that gets a release first counts it. The new session starts counting after 0.25 s, and only for objects that it sees before the line, so an object that is crossing at that moment is normally missed. Noise can still make both sessions count an object that stands just past the line, which happened in 6 of 96,000 simulated takeovers of such an object. So the new session's first 5 s of frames, rounded up to whole seconds, have the flag `takeover`, which raises no alert.
-
-A device that has moved asks its previous edge every few seconds whether that one still holds its upload, until the round ends. It resends the upload only if the edge does not confirm.
-
-### Why sessions open (failures.md)
-
-| `reason` | The device |
-| --- | --- |
-| `silence`, `fault`, `lateness`, `move` | Leaves its edge in the state `SILENT`; `FAULTY` or `REFUSING`; `LATE`; or `ASKED`, and needs another standby for that or afterwards |
-
-### Balancing (failures.md)
+Only the session that gets a release first counts it. The new session starts counting after 0.25 s, and only for objects that it sees before the line, so an object that is crossing at that moment is normally missed. Noise can still make both sessions count an object that stands just past the line, which happened in 6 of 96,000 simulated takeovers of such an object.
 
 Edges exchange their load through the three primary accountants, twice a second, and less often above 100 edges: every 1.3 s at 256. Each reply then offers its device one edge, drawn in proportion to the spare capacity. A device uses that offer for its standby and for a move, and calls no accountant for either. While no accountant answers, edges offer nothing, and devices fall back on an order of their own.
 
@@ -147,7 +133,5 @@ Edges exchange their load through the three primary accountants, twice a second,
 | A busy edge's devices are a little later than other edges', as behind a network near its limit | An edge whose mean is 1 point above 1.5 times the median edge's, averaged over 10 s, sheds 15% of its load, down to the median edge's at most. That limit doubles in 30 minutes. It needs 200 cameras on the edge. |
 
 A device declines to move to an edge that has failed it, for 15 s. Each further failure doubles that time, up to 10 minutes. A device that is asked to move again and again waits 4 s before its third move, and twice as long before each later one, up to 2 minutes.
-
-### Stopping an edge (failures.md)
 
 After SIGTERM or SIGINT, an edge refuses new sessions, keeps answering releases, and asks its devices to leave. Each device moves to its standby as soon as that answers, or else opens a session with another edge. The edge waits for this for at most 5 s, or for 1 s if no other edge offers spare capacity. It then takes 2 s to report its last counts, and exits.

@@ -113,22 +113,3 @@ The device sets it while over a quarter of about the last 16 frames were skipped
 `slow_board` precedes `crowded`, `low_level`, `low_frame_rate` and `weak_tracks`, which a slow board can cause, and so hides them while it lasts. As in any flagged state, the counter's rules for gaps are off. With them on, the errors of `approach` and `portrait` at 1 in 8 were 7% and 6% instead of 11% and 5%, in 16 releases each, which did not justify a second state.
 
 The flag's stored index comes after the earlier ones, and a model's file does not hold the number of cells, so stored counts and models are unchanged.
-
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### Slow boards (boards.md)
-
-A live camera that cannot keep up changes to the small network. If that is too slow as well, it runs the network on fewer frames, down to one in
-eight, and logs "the CPU is too slow to detect in every frame". It moves the latest detection to the other frames by template matching. They still have a result and a
-release, with the same epsilon. On a single core or under a CPU quota, it skips more frames, to leave time for sending.
-
-### Slow boards (accuracy.md)
-
-A board that cannot run the network on every frame moves the latest detection to the frames in between, by template matching. An object that enters
-meanwhile appears up to seven frames late. The counts have the flag `slow_board` from about 2 s after the first skipped frame.
-
-| Camera | 1 | 2 | 4 | 8 |
-| --- | --- | --- | --- | --- |
-| Mean of these cameras with vehicles | 8% | 8% | 8% | 9% |

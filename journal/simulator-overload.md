@@ -127,28 +127,12 @@ Two closer designs were rejected after reading the checker, and were not built.
 - **A free-running source with `Pacing`.** A late frame takes the next tick, and the empty tick releases decoys. The checker joins captures, releases and results by one frame index, and B2 reads that index as time, so it would need a separate tick index.
 - **Requests 200 ms before the tick, as for a live stream.** The link spends budget at the request. A device that is killed just after a renewal would also forfeit its pending ticks, which B6's bound omits because it counts captures. By the same reasoning, a real camera can exceed that bound by its pending ticks.
 
-## Details that left the manual
+## Lag and priorities
 
-These describe commit 9908dcd4.
+A precomputed process serves at most 6,000 frames/s, in batches every 4 to 12 ms. It has one socket, which gets no "port unreachable" error, so its devices notice a killed edge by its silence. A call takes two round trips if it is a device's first datagram to that server, and three on a new TLS connection.
 
-### What is simulated (simulation.md)
+A precomputed device handles each slot, reply and timer at that event's own time, and takes a reply's arrival from the kernel. Its datagram leaves with the next batch, and the reply waits for the rest of the round trip. The servers' time always counts in full.
 
-The simulator supplies cameras, the wall clock and links. Every device releases a frame as long after its capture as a real camera does. Scale has the cost of each kind.
+The process's own lag does not count towards a call's timeout. Above 45 to 90 ms, by the round trip and the process's frame rate, the frame is skipped.
 
-| | Full device | Precomputed device |
-| --- | --- | --- |
-| Process | Its own. It has no link process, so its pixel work can delay a release; `dpsplit audit` tests that timing. | Shared with up to 1,000 others of any district, for 6,000 frames/s at most. Frames run in batches every 4 to 12 ms, before any call. |
-| Sockets | The shipped ones | One for the sessions of its process. It gets no "port unreachable" error, and so notices a killed edge by its silence. |
-
-A frame is skipped if its process is too late for it, and full devices also skip at random while the CPU is saturated. A skipped frame counts as eligible and not offloaded, but never as late.
-
-A request waits for its whole round trip before it leaves. A call takes two round trips if it is a device's first datagram to that server, and three on a new TLS connection.
-
-A precomputed device handles each slot, reply and timer at that event's own time, and takes a reply's arrival from the kernel. Its datagram leaves with the next batch, and the reply waits for the rest of the round trip. The servers' time always counts in full. The process's own lag counts as follows, and the report has it in `simulator_lag`. That lag does not count towards a call's timeout.
-
-| Lag of the process | Effect on a frame |
-| --- | --- |
-| Longer | The lag replaces the round trip. Without a network delay, that is every frame's wait for its batch, which is 20 ms apart on a host with at most 500 frames/s. |
-| Over 45 to 90 ms, by the round trip and the process's frame rate | The frame is skipped. |
-
-All devices of a host share its cores. A gradient that is late becomes a zero update, so rounds of 10 s test the protocol and not learning. Up to 50 frames/s of full devices per core, devices and edges have a higher priority than the other servers; above that, all servers outrank the devices. From 2,000 precomputed frames/s per core, edges outrank the devices. A process of 1,000 precomputed frames/s or more outranks a host's full devices, if those have more processes. `replicated.toml` needs eight cores, and with fewer its rounds delay frames in every district. The edge tracks poorly at 1 frame/s, so compare `accuracy` with `dpsplit evaluate` only at 15 frames/s and on a host that skips no frames.
+Up to 50 frames/s of full devices per core, devices and edges have a higher priority than the other servers; above that, all servers outrank the devices. From 2,000 precomputed frames/s per core, edges outrank the devices. A process of 1,000 precomputed frames/s or more outranks a host's full devices, if those have more processes.

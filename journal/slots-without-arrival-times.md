@@ -121,19 +121,3 @@ The mock camera with two B-frames has 61 to 67% `offloaded`, and its check expec
 FFmpeg's H.264 decoder flags a picture that lacks a slice, but only on one thread, since slice threads turn its concealment off. The client now drops such a picture if only the number of slices had ended it. The H.265 decoder gave no sign with any of four option sets. Waiting for the next picture would cost such a camera a period on every frame, to save one partial picture per connection, so that half stays open.
 
 Bugs 753 and 759 stay too. The first concerns Motion JPEG, which this client does not read, and the second is about pixels.
-
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### Python (cameras.md)
-
-To apply other masks than the deployment's, pass `load_calibration(PATH)` as the first argument. Each call is a new release, and waits for a slot. The guarantee counts call time, so for a recording or a queue pass each capture time as `timestamp_s`; frames beyond the limits are then `device_overloaded`. Crossings count at the present time, except those of a recording, which are not stored. Images are a recording unless their first `timestamp_s` is within five minutes of `time.time()` or `time.monotonic()`. For live images on any other clock, pass `is_recording=False`.
-
-The times of the calls move the slots only through noised cells. A slot without a call is charged too, and several of them are missing from the counts, so pass the real rate as `fps`.
-
-| The program calls | Its slots |
-| --- | --- |
-| More slowly, at a steady rate | They follow it after about four calls. At 5 calls/s, about 3% stay empty, and at 1 call/s a third. |
-| At uneven intervals | One per period. A call waits for up to that long. |
-| Not for 2 s and three periods | They pause until the next call. The servers see both times. |

@@ -30,28 +30,6 @@ That is about 0.17 ms more per message. Lost are the repair of a damaged session
 
 This supersedes the mechanisms of bugs 775, 776, 880 to 883 and 887.
 
-## Details that left the manual
+## Who publishes a crossing
 
-These describe commit 9908dcd4.
-
-### MQTT (control-room.md)
-
-With a [`[feed]` table](configuration.md#feed), edges publish each device's newest frame to `dpsplit/detections/EDGE`, up to 100 per message, and a feed service publishes each stored crossing to `dpsplit/crossings/EDGE`. With several services, only the first that reads a crossing publishes it, and one whose broker connection and disk work goes first.
-
-- Messages use MQTT 5, unretained. Detections have QoS 0: a slow broker loses some, and a frame above its maximum packet size is dropped. A large district publishes less often.
-- Crossings have QoS 1, and wait on the service's disk until the broker acknowledges them, for up to 24 hours or 1 GiB. If a service stays away from an edge for 60 s, as one that has lost its disk does, another publishes what it had left. If the edge is gone too, or cannot read them, that one publishes them from its own last reports. That, a crash, a lost connection, or a stop in which the broker does not answer within 2 s can repeat an event, with the same fields. A service is unhealthy after 10 s without the broker, and while the broker refuses any of its crossings. It retries those, and publishes later ones meanwhile.
-
-That service runs `dpsplit serve broker`, which binds `feed.host` or `--listen-host`, ends TLS, and passes each connection unchanged to its own Mosquitto process. The certificate decides what a client may do, and its user name and password are ignored.
-
-| Role | Access |
-| --- | --- |
-| Edge, feed service | Publishes detections or crossings. It must use MQTT 5, a client identifier that starts with `dpsplit`, and no will. |
-
-| For a reader | Limit |
-| --- | --- |
-| Queued crossings, with QoS 1 | 256 MiB, also while a persistent session (`mosquitto_sub -c -q 1 -i ID`) is away. Later ones are dropped. To end an abandoned session, connect once without `-c`. |
-| Unsent messages | At 64 MiB the reader is disconnected, and keeps its session. Crossings wait behind detections, so read the two on separate connections. |
-| A restart of the broker | Sessions are saved in `data/monitor/feed-broker/mosquitto.db` at a stop and every minute, so a crash loses up to a minute of a queue. Mosquitto saves neither shared subscriptions (`$share/`) nor a session that began with Clean Start. Before 2.0.15, it never expires a session that it has loaded. |
-| A damaged `mosquitto.db` | If Mosquitto cannot load it, the broker exits and names it. Move it away, which ends every session. |
-
-The broker asks the accountants and edges for the fleet statement each second, so the firewall must allow that. It closes a revoked key's connections, and after its start admits nobody until one of those servers has replied. A revoked reader's persistent session stays, and still takes its part of a shared subscription: restart the broker, and subscribe the group's other readers again. A broker of your own knows no revocation, so withdraw a key's access there yourself.
+With several feed services, only the first that reads a crossing publishes it, and one whose broker connection and disk work goes first. If a service stays away from an edge for 60 s, as one that has lost its disk does, another publishes what it had left. If the edge is gone too, that one publishes them from its own last reports. That, a crash, a lost connection, or a stop in which the broker does not answer within 2 s can repeat an event. A service is unhealthy after 10 s without the broker, and while the broker refuses any of its crossings. It retries those, and publishes later ones meanwhile.

@@ -57,11 +57,3 @@ A batch starts when one of four request slots is free, with no timer, so a lone 
 On a small tmpfs, with 200 kB values. SQLite (8 MB) refused the 39th write with "database or disk is full", and accepted
 writes 0.1 s after the file system grew. etcd (200 MB each) lost a member at the 322nd write, and that member rejoined.
 Both returned every acknowledged value.
-
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### Storage, backup and restore (storage.md)
-
-The store holds every account, round record and model version. It is linearizable, and acknowledges a write only after `fsync`. SQLite survives a kill, a power loss or a full disk. etcd also survives one of its three members being down, cut off, or back with an old or empty disk. Accountants write only accounts, coordinators only rounds and models, and feed services only their own records, such as lines and zones. Operators can write everything. Accounts, lines and zones, and the records of rounds and operators carry a checksum. A damaged one is an error that names its key, stops backups, and needs a restore.

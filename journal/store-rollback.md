@@ -27,12 +27,4 @@ the store anyway, so it signs each stored statement again when it reads it.
 1,944 KiB in the first 100 s, and by at most 32 KiB in the next 15 minutes. `sqlite3_memory_used` rose from 731 to 2,198 KiB and stayed
 there: it is the writer's page cache, which SQLite limits to 2,000 KiB. Nothing was changed.
 
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### A store put back from a copy (storage.md)
-
-A store directory that is replaced by an older copy, such as a disk snapshot, would give back budget that is already spent. The store therefore closes to all but operators as soon as it sees evidence of a write that it lacks. That evidence comes from SQLite's file `data/NAME.witness` or its counterpart in `$XDG_STATE_HOME/dpsplit/witnesses/` (by default in `~/.local/state`, and skipped if that is not writable, as under the example systemd unit), from an operator's change log, or from a grant or model version that a device holds.
-
-Stop the members and put their current directories back, or run `dpsplit reconcile`, which repeats the logged actions and charges for the lost time. It first saves the store in `data/operator/NAME/`; after an interruption, repeat it on the same machine. If operators signed different fleet statements before and after the rollback, `reconcile` and `restore` sign one with every revocation of both, and a stop or pause stays unless a resume followed it, by over 60 s if another operator gave it. If all evidence was rolled back together with the store, as by a snapshot of the only machine, nothing can detect the copy, and you must run `dpsplit reconcile --force` yourself. An etcd member that rejoins a closed store keeps its earlier data in `replaced-TIME/`.
+**Forks.** If operators signed different fleet statements before and after the rollback, `reconcile` and `restore` sign one with every revocation of both. A stop or pause stays unless a resume followed it, by over 60 s if another operator gave it. `reconcile` first saves the store in `data/operator/NAME/`, and an etcd member that rejoins a closed store keeps its earlier data in `replaced-TIME/`.

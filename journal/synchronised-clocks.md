@@ -42,18 +42,3 @@ F2 has a further condition: every crossing that one edge dated by a skewed clock
 ## Weaker than before
 
 A wrong edge's counts have wrong dates. A rebooted edge flags right counts while no service answers. With one edge and one service, a wrong service flags the edge's right counts. A service's own alerts, incidents and sign-ins use its own clock.
-
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### Clocks (control-room.md)
-
-Each edge dates its counts by its own wall clock, so every server needs an NTP client. Cameras' clocks are not used. A clock is *skewed* if it differs by over 2 s from more than half of the other servers'. Misdated counts are kept and flagged, and never moved.
-
-| Event | Effect |
-| --- | --- |
-| An edge's clock is skewed against the feed services and the other edges | Its counts have the flag `clock_skew`. It notices its own step also while no service answers. |
-| A feed service's clock is skewed | Its alerts and incidents have its dates. It deletes nothing. |
-
-The minutes of counts expire `retention_days` after their date, or after their arrival if they came over two hours late. The time of expiry gains at most 10 s per second of running time, so a wrong date on all servers does not delete them at once.

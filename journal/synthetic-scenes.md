@@ -30,20 +30,8 @@ noise is a window into a fixed pool. A frame bank of 16 clips of 150 frames take
 The bank plays each clip forwards and backwards. Restarting it would teleport every object and invalidate the edge's
 history every 10 s. Reversal keeps positions continuous, but velocities still flip.
 
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### Data sets (datasets.md)
-
-File and directory names match in any letter case, percent-encoding and Unicode composition. Hidden images and subdirectories are skipped. An image has at most 67 million pixels. EXIF orientation is applied, and a 16-bit image is scaled from the bit depth that it uses. Classes with one name, in any letter case, are merged. An invalid label or image stops the command, as do two COCO images that name one file. Labels without an image, and boxes outside their image, are reported and skipped.
-
-The images of a sequence must have one size. A pattern that matches no image is reported. Only `evaluate` reads `is_fixed` and `reference`, for its warm-up and its rows by camera type.
-
-### What `evaluate` reports (datasets.md)
-
-Each result has `map50` (COCO's average precision at IoU 0.5) and `cyclist_recall` (at 90% precision). `edge`, also given by camera type, scores the immediate replies, `tracks` the feed's smoothed tracks, and `noise_free` the replies without noise. `fused` and `local` are the device's, with and without the reply. Classes match by name; the rest are `unscored_classes`. Each camera first runs unscored for 30 s (8 s if it moves), on a data set's following frames in reverse. Noise is never seeded, so runs differ slightly.
-
-### Synthetic scenes (datasets.md)
+## Sizes and conditions
 
 A clip is a street with 1 to 5 objects, 32 to 95 pixels tall, of which a tenth stand still. Faces fit 13 x 13 pixels, and plates 24 x 10. Half of the cameras pan, and lighting, haze and sensor noise vary. `--condition` adds `night` (colours x 0.2 to 0.6), `fog` (contrast x 0.4) or `rain` (streaks on 3% of the pixels). `evaluate` scores 6 frames per clip, from seeds that training never uses.
+
+Before it scores a camera, `evaluate` runs it for 30 s, or 8 s if it moves, on a data set's following frames in reverse.

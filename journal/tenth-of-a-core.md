@@ -121,18 +121,4 @@ defer; we did not confirm that this is the cause.
 Eight cameras in phase have no spare time: their median is 136 to 138 ms, so the wait is at its limit, and a stall of a few milliseconds costs a slot. Of their 21,600 results, the benchmark read 7 `offloaded` ones after 150 ms, against 5 before. Its reader shares two
 cores with the servers and the streams, so it cannot tell whose delay that is.
 
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### Cost on x86 (boards.md)
-
-`python -m benchmarks.device_cost --video vtest.avi --network NAME` streams a busy street as 640 x 360 H.264 at 15 frames/s. Cells are milliseconds of CPU time per frame,
-as the range of three runs of 40 s on one core of an AMD EPYC virtual machine, whose other cores ran other devices.
-
-With `--core-fraction 0.1 --quota-period-ms 10 --round-trip-ms 60`, a device on a shared Xeon offloaded 89 to 94% of its frames on time, in four runs of 30 s. Every frame still gets a result,
-and up to 1% of them came late. A keyframe alone takes most of the deadline to decode there, so choose a long keyframe interval: with `--keyframe-interval-s 10` in place of 2, it was 96 to 98%.
-A tenth of a core has little margin. With footage of a busy highway, or while other tenants slowed the host, it was 71 to 84%.
-
-The network reads only the rows that the picture covers, so it needs a third more time for a 4:3 picture. A stream above 1,024 pixels in width adds
-decoding and averaging, and no accuracy: use the camera's substream.
+The network reads only the rows that the picture covers, so it needs a third more time for a 4:3 picture.

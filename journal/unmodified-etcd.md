@@ -45,21 +45,12 @@ With 400,000 accounts, release 0.1 took 55 s for a backup, of the 60 s that etcd
 from an earlier keys-only read: 15 to 20 s at a similar load, and 21 to 35 s at 85. That was still near the limit, so accounts are
 now read after the snapshot and outside it.
 
-## Details that left the manual
+## Later rules of the supervisor
 
-These describe commit 9908dcd4.
-
-### etcd (storage.md)
-
-- A returning member discards its disk, and counts as failed until it has caught up. If etcd cannot read one disk, `dpsplit status` shows the cause; stop that member and run `dpsplit store rejoin NAME`, which keeps its data in a subdirectory.
-- After two members stop, nothing is served until all three run; replace a lost machine by an empty one at its address. Nobody joins a replaced host that resumes as a cluster of one. Two lost or reset disks need a restore.
 - A disk from before a restore never counts. If all members restart with one, it moves to `replaced-TIME/`. So does a disk whose history has forked from that of the other two, or from that of the latest `reconcile`. If no two disks hold the same store, the first member exits and describes them.
 - If all members restart and one has a full disk, it inspects a copy of its data in the temporary directory, in `/dev/shm` or on another member. The other two then serve.
 - A leader whose `fsync` and round trip to the nearest member take over 0.1 s, and four times as long as another member's, hands over to that member.
 - Each member compares a page of the store with the others every 2 s. Any difference closes the store, and the member that differs copies it again. A restart of all members first compares the two most recent disks. If they differ, the third decides; if it cannot, the first member exits and names them.
+- Nobody joins a replaced host that resumes as a cluster of one.
 
-Allow each member 2 GB of memory, and 12 GB of disk plus 7 GB a year. A member leaves `store.quota_mib` of its disk free of archived versions. etcd keeps 60 s of history. A backup reads the version records, rounds and logs from one snapshot, so that part must finish within 60 s. It reads weights, manifests and accounts afterwards, with no time limit. On 20 shared AMD EPYC cores, `benchmarks/store_large_fleet.py` backs up 400,000 accounts in 23 s, and restores them in 67 s. On three of those cores, a store of 7.7 GB, the largest tested, was backed up in 227 s within 340 MiB per member, and a returning member copied it in 23 to 28 s.
-
-Each round of 1,500 devices adds a manifest of 72 kB and 42 kB of weights, which are never deleted: 6 GB a year at the default interval. All but the last 4,096 versions are in the archive, and do not count against the quota. `dpsplit status` warns at 60% of `store.quota_mib`. Above 85%, no round opens and `status` exits 1, while detection continues. Above the quota only operators can write, while reads and backups go on. `dpsplit store compact` drops superseded values and shrinks the files; if that frees too little, raise the quota on each member.
-
-Upgrade etcd one member at a time. Members of 3.4 and 3.5 can restart together.
+On three shared AMD EPYC cores, a store of 7.7 GB, the largest tested, was backed up in 227 s within 340 MiB per member, and a returning member copied it in 23 to 28 s.

@@ -63,30 +63,3 @@ The schedule names its time zone, since replicas in different zones must agree. 
 ## Cyclists seen
 
 The six cyclists of our real clips were counted as 6.25 on average, and 157 s of crowds gave 1.1 false ones ([accuracy](../docs/accuracy.md#tracks-movements-and-visits)). Only 7 s are from a vehicle. That is too little to state an error for buses.
-
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### Parked cameras (buses.md)
-
-A camera that stops raises the alert `silent`. Give it the label `parked` for the times at which it is off on purpose. While it is off in those times, it has the state `parked`, no such alert and no effect on `dpsplit status`. It gets the alert if it is still silent when that time ends. So allow for the earliest return to the depot, and for the latest departure.
-
-*Operator:* save such a table as `parked.csv`, and run `dpsplit labels import parked.csv`, which applies within about 10 s. If duties change daily, import the label from each day's roster. Parked time is missing from the counts, like any time without a feed.
-
-### Vehicle positions (counts.md)
-
-| Subject | Rule |
-| --- | --- |
-| Columns | Common names such as `vehicle_id`, `VehicleRef`, `timestamp`, `RecordedAtTime`, `lat` and `lng` are found, and so is a separate `date`. Name others with `--column vehicle=Fahrzeug`. Further columns are ignored. |
-| Vehicles | The text must equal the cameras' label `vehicle`, so `V-1042` is not `1042`. |
-| Times | A date and a time of day, or Unix seconds or milliseconds. A time without an offset needs `--time-zone`, and a date such as `01/02/2027` needs `--date-order dmy` or `mdy`. |
-| Coordinates, delimiters, title rows | As in a file of labels. Coordinates are WGS 84. |
-| Skipped rows | Those without a vehicle, a time or a position, or at 0, 0; local times in the hour that the end of summer time repeats; and distant positions of one vehicle in one second. The import counts each kind. Any other malformed row is an error. |
-| Limits | 100,000 vehicles and 400 days per import. It needs about 3 GB of memory, and free disk of half the files' size. |
-| Storage | `data/positions`, with 12 bytes per position, **on this machine only**. Import where the page, the API or the command runs. No server gets positions and no backup has them, so keep your files. |
-| Deletion | Nothing expires. `dpsplit positions delete --until 90d` deletes old positions, and with `--since` those of a wrong import. |
-
-### Map cells (counts.md)
-
-A vehicle moves in a straight line between two positions. It has none if these are over 120 s apart, or if it would need over 160 km/h between them. The command says how much observed time that was, and names vehicles without any position.

@@ -66,20 +66,4 @@ No host had the 90 GB, so this run has the 262,800 versions with their records, 
 
 **What stands in the way.** At real sizes, by extrapolation from the 30,000 versions, a restore takes 31 minutes, during which no grant is given, and a new member's archive 39. Pages are copied one at a time, at 13 to 29 MB/s. A restore should serve first and load the old versions afterwards, which needs a way to resume. The archive has been tested with killed processes, but not under power loss.
 
-## Details that left the manual
-
-These describe commit 9908dcd4.
-
-### The archive (storage.md)
-
-Each member keeps the weights and manifests of old versions in `data/store/NAME/archive/`, as one file per value, named by its SHA-256 digest. A value leaves etcd only once all three members have it. Reads, backups and restores include the archive, and it needs no command.
-
-| Case | Effect |
-| --- | --- |
-| A member lacks a file, or its file is damaged | It reads the value from another member. It checks and repairs its archive at each start, and every 144 rounds. |
-| A member is replaced | It serves at once. `dpsplit status` fails until it has copied the archive, so wait for that before you replace the next one. |
-| A member is away, or has less than `store.quota_mib` free | New values stay in etcd, and count against the quota. |
-
-With 30,000 versions, or seven months, etcd held 0.5 GB of the 3.4 GB. Reading them all took 120 s, writing them as a restore does 209 s, and copying them to a new member 230 s (`benchmarks/store_history.py --version-count 30000`, one run, all members on 8 AMD EPYC cores). At that rate, a restore of five years takes half an hour.
-
-Five years are 262,800 versions. With values of 1.1 kB in memory (`--manifest-bytes 1100 --delta-bytes 1100`, one run on a busy Xeon), a member took 1 GB of memory, all three restarted in 22 s, and an empty one served after 6 s. A backup took 60 s, the next with `--base` 8 s, and its restore 315 s.
+A member checks and repairs its archive at each start, and every 144 rounds.

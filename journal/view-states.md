@@ -42,31 +42,13 @@ A dashcam's bonnet and horizon never change, and an open road matches its last s
 | 0.8 to 0.95 | 0 | 0 | 42 |
 | 0.7 to 0.9, and 3 s more persistence, which also delays `covered` | 0 | 0 | 45 |
 
-## Details that left the manual
+## A vehicle at a stop
 
-These describe commit 9908dcd4.
-
-### Covered and moved cameras (cameras.md)
-
-The device compares the positions of edges in its picture with those of the last 20 s. The result leaves the device only as a noised status cell inside a release, and the edge tests those cells over time.
-
-| State | When the device reports it |
-| --- | --- |
-| `covered` | The picture has had almost no detail for 4 s, apart from its top and bottom, where cameras draw their date and name. A uniform screen with a still, blinking or jumping message, such as "VIDEO LOSS", counts too. The state lasts until the detail returns. |
-
-A camera whose view has kept changing for 10 s counts as mounted on a vehicle, and is not reported as moved for the following hours. If it moved for under half a minute in all, it counts as fixed again after two minutes of stillness. So a turn that takes over 5 s can go unnoticed, as does one while the device is off. A switch to grey at night, shaking, and a lorry that hides half of the view give no report. A turn can go unnoticed in heavy rain, or if it follows the picture's long lines, as a pan along the horizon does.
-
-### A vehicle at a stop (accuracy.md)
-
-`dpsplit detect` with no option ran on two real dashcam videos of 60 s, scaled to 640 x 480 at 15 frames/s, in which a car stops and drives on. Every
-frame reached the feed. Recall is the share of the device's boxes, with a score above 0.5 and a tenth of the picture's height, that a counted
-track overlaps by half. Each video ran once.
+`dpsplit detect` with no option ran on two real dashcam videos of 60 s, scaled to 640 x 480 at 15 frames/s, in which a car stops and drives on. Every frame reached the feed. Recall is the share of the device's boxes, with a score above 0.5 and a tenth of the picture's height, that a counted track overlaps by half. Each video ran once.
 
 | Video | Time below 4 m/s | Recall before the stop | Below 4 m/s | Afterwards |
 | --- | --- | --- | --- | --- |
 | `2.hevc`: a queue by day | 26 s | 0.97 | 0.96 | 0.97 |
 | `3.hevc`: two junctions at night | 12 s | 0.77 | 1.00, of 17 boxes | 0.74 |
 
-A device that starts at a stop can take its first drive for a turned camera. It then reports `moved`, keeps its
-feed, and counts nothing meanwhile. With stops of 30 s inserted as still frames into ten such videos, that happened in 1 of 80 trials that began at a
-stop, and in none of 80 that began with a drive.
+A camera that has moved for under half a minute in all counts as fixed again after two minutes of stillness.
