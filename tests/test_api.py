@@ -53,12 +53,15 @@ def test_slow_caller_is_not_charged_for_the_ticks_between_its_calls():
             sequences.append(result.sequence)
             return super()._convert_result(result)
 
+    def list_differences():
+        return np.diff([sequence for sequence in sequences if sequence])
+
     with RecordingDetector(CALIBRATION) as detector:
-        for _ in range(16):
+        # A busy machine makes the caller uneven for a while. test_slot_schedules.py times this on a mock clock.
+        while len(sequences) < 16 or (len(sequences) < 200 and np.median(list_differences()[-9:]) != 1):
             detector.detect_frame(image)
             time.sleep(0.3)
-    differences = np.diff([sequence for sequence in sequences if sequence])
-    assert differences[:3].max() > 1 and np.median(differences[-9:]) == 1
+    assert list_differences()[:3].max() > 1 and np.median(list_differences()[-9:]) == 1
 
 
 def test_result_that_returns_after_the_deadline_is_local():

@@ -1,7 +1,6 @@
 """Counting tests under other draws of the noise than their own."""
 
 from tests.counts.tracking import test_counting
-
 from tests.support.noise import seed_noise
 
 

@@ -1,3 +1,6 @@
+import itertools
+from unittest import mock
+
 import av
 import numpy as np
 import pytest
@@ -65,7 +68,9 @@ def test_frame_limit_applies_to_a_stream_without_a_duration(tmp_path, box_teache
     assert [len(video.images) for video in video_labels.label_videos([path], tmp_path).sequences] == [24, 24]
 
 
-def test_command_trains_on_a_video(tmp_path, box_teacher):
+def test_command_trains_on_a_video(tmp_path, box_teacher, monkeypatch):
+    clock = mock.Mock(monotonic=itertools.count(step=0.25).__next__)  # eight steps on any machine
+    monkeypatch.setattr("dpsplit.tools.pretraining.optimization.time", clock)
     run_training("--video", write_video(tmp_path / "a.mp4", 250), "--minutes", 0.03, "--output", tmp_path / "model")
     weights = load_model(tmp_path / "model").get_base_weights()
     weights = {name: weight for name, weight in weights.items() if name.endswith(".weight")}
