@@ -12,6 +12,7 @@ A **superseded** file describes a mechanism or a figure that no longer exists. O
 | [Time table 2: the full fleet with slots, datagram sessions and the compiled worker](time-table-2.md) | A record of its commit |
 | [Time table 3: the full fleet with compiled simulated devices](time-table-3.md) | A record of its commit |
 | [Time table 4: the full fleet on the sizing page's cores](time-table-4.md) | A record of its commit |
+| [Time table 5: the full fleet, and what its hosts allow](time-table-5.md) | A record of its commit |
 | [The limits of one deployment: 120,000 and 400,000 cameras](large-runs.md) | Current |
 | [The control plane at 400,000 cameras](large-control-plane.md) | Current |
 | [Steps towards the full fleet with precomputed devices](fleet-steps.md) | **Superseded** by [time-table-1](time-table-1.md) |
