@@ -150,14 +150,14 @@ class RoundCluster:
 
 
 @contextlib.asynccontextmanager
-async def run_round_cluster(directory, monkeypatch, *, is_close_manual=True, **round_settings):
-    """Start two edges and one of two coordinators."""
+async def run_round_cluster(directory, monkeypatch, *, is_close_manual=True, deployment=None, **round_settings):
+    """Start two edges and one of two coordinators, of a new deployment by default."""
     ports = generate_free_ports()
     overrides = {
         "rounds": {"interval_s": INTERVAL_S, **round_settings},
         "coordinators": [{"name": f"coordinator-{index}", "port": next(ports)} for index in range(2)],
     }
-    deployment = Deployment(directory, overrides=overrides, edge_count=2)
+    deployment = deployment or Deployment(directory, overrides=overrides, edge_count=2)
     monkeypatch.setattr(model_builder, "VALIDATION_CLIP_COUNT", 2)
     monkeypatch.setattr(model_builder, "ANCHOR_CLIP_COUNT", 1)
     async with serve_store(deployment), open_store(deployment) as store:
