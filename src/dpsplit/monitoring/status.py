@@ -157,8 +157,8 @@ class StatusPoller:
         )
         if isinstance(status, MemberStatus) and not (status.is_voter and status.has_quorum):
             error = "the etcd member is not a voter in a quorum"
-        if health and not error and endpoint.role in _DATAGRAM_PORT_PURPOSES and not await probe_datagram_port(endpoint):
-            purpose = _DATAGRAM_PORT_PURPOSES[endpoint.role]
+        purpose = _DATAGRAM_PORT_PURPOSES.get(endpoint.role)
+        if health and purpose and not error and not await probe_datagram_port(endpoint):
             error = f"UDP port {endpoint.port} of {endpoint.host}, on which cameras {purpose}, does not answer"
         return Observation(endpoint, health, status, health_error or error, offset_range_s)
 
