@@ -56,7 +56,7 @@ from dpsplit.tools.simulation.frame_bank import BankCamera
 from dpsplit.tools.simulation.history_events import EventLog
 from dpsplit.tools.simulation.history_frames import RecordKind, read_records
 from dpsplit.tools.simulation.link_delay import LinkDelay
-from dpsplit.tools.simulation.link_runner import LinkRunner, compile_kernels
+from dpsplit.tools.simulation.link_runner import MAX_STALL_S, LinkRunner, compile_kernels
 from dpsplit.tools.simulation.network import SimulatedNetwork
 from dpsplit.tools.simulation.precomputed import DRAW_COUNT, ClipDraws
 from dpsplit.tools.simulation.precomputed_devices import EventClock, PrecomputedDevice
@@ -418,7 +418,7 @@ async def test_each_frame_is_released_after_the_real_wait_or_skipped_if_its_lag_
         skipped_indexes = [skip["frame_index"] + offset for skip in skips for offset in range(skip["size"])]
         expected_indexes = [frame for frame in range(2 * FPS) if phase_s + frame / FPS >= 0.52]
         assert sorted([*captures["frame_index"], *skipped_indexes]) == expected_indexes
-        assert len(skipped_indexes) == pytest.approx(max(0, stall_s - MAX_LAG_S) * FPS, abs=0.99)
+        assert len(skipped_indexes) == pytest.approx(max(0, stall_s - MAX_STALL_S) * FPS, abs=0.99)
         assert captures["value"] - process.start_s == pytest.approx(phase_s + captures["frame_index"] / FPS)
         assert captures["time_s"] - captures["value"] == pytest.approx(RELEASE_WAIT_S)
         requests = process.read_records(index, RecordKind.REQUEST)
@@ -427,6 +427,21 @@ async def test_each_frame_is_released_after_the_real_wait_or_skipped_if_its_lag_
             assert reply["time_s"] - requests["time_s"][is_same & (requests["channel"] == reply["channel"])][0] >= (
                 ROUND_TRIP_S
             )
+
+
+@pytest.mark.parametrize("stall_count", [1, 3])
+async def test_only_repeated_stalls_skip_slots_that_could_be_on_time(start_process, stall_count):
+    device_count = 20
+    stall_s = 0.1
+    process = start_process([index / device_count / FPS for index in range(device_count)])
+    process.runner.schedule_slots(process.start_s, 2, process.start_s)
+    process.run_batches(1)
+    for _ in range(stall_count):
+        process.run_batches(stall_s, stall_s)
+    process.run_batches(2)
+    skipped_count = sum(process.read_records(index, RecordKind.SKIP)["size"].sum() for index in range(device_count))
+    expected_count = (stall_count - 1) * (stall_s - MAX_LAG_S) * FPS * device_count
+    assert skipped_count == pytest.approx(expected_count, rel=0.1)
 
 
 @pytest.mark.parametrize("row", [0, 1], ids=["edge", "device"])

@@ -5,6 +5,7 @@ import json
 import os
 import random
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -235,6 +236,21 @@ def test_host_rejoins_after_a_crash_and_the_first_host_reports_for_all(tmp_path)
     assert sum(district["device_count"] for district in report["districts"]) == 220
     assert report["faults_injected"] > 1
     assert report["frames"]["offloaded"] > 0
+
+
+@pytest.mark.cluster
+def test_failure_of_another_host_reaches_the_first_host_s_log(tmp_path):
+    path = write_scenario(tmp_path, SMALL_TABLE)
+    first_port = find_free_port_range(201)
+    options = ["--hosts", "127.0.0.1,localhost", "--ports", f"{first_port}-{first_port + 200}"]
+    options += ["--placement", "store=1", "--host-index"]
+    with (
+        socket.create_server(("127.0.0.1", first_port + 1)),  # the store's port
+        start_simulation(path, tmp_path / "first", *options, 0) as first,
+        start_simulation(path, tmp_path / "second", *options, 1) as second,
+    ):
+        assert second.wait() != 0
+        wait_for_line(first, "host 1 (localhost): its simulation has failed: store")
 
 
 @pytest.mark.cluster

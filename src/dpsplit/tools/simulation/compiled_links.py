@@ -12,26 +12,34 @@ import numpy as np
 
 from dpsplit.common.edge_compilation import copy_items
 from dpsplit.common.flat_objects import FlatObject, declare_fields
+from dpsplit.counts.tracking.vector import prefetch_bytes, prefetch_rows
 from dpsplit.device.link import edge_session
 from dpsplit.device.link.budget import Budget
 from dpsplit.device.link.pending_slot import PendingSlot
+from dpsplit.device.link.release_log import ReleaseLog
 from dpsplit.device.link.state_machine import DeviceStateMachine
-from dpsplit.device.transitions import DeliverResult, ReportStatement, SendDatagram
+from dpsplit.device.transitions import Action, DeliverResult, ReportStatement, SendDatagram
 from dpsplit.privacy.layout import STATUS_INTERVAL
-from dpsplit.privacy.levels import MAX_CELL_COUNT
 from dpsplit.privacy.release import Release
 from dpsplit.protocol.datagrams import REPLY_STRUCT, REQUEST_STRUCT, Kind, ReplyHeader, RequestHeader
 from dpsplit.tools.simulation import history_frames
 from dpsplit.tools.simulation.canary_filter import is_suspect
 from dpsplit.tools.simulation.compiled_library import compile_entry_point
-from dpsplit.tools.simulation.compiled_objects import build_allocator, build_cast, release_objects, view_bytes
+from dpsplit.tools.simulation.compiled_objects import (
+    allocate_bytes,
+    build_allocator,
+    build_cast,
+    get_items_address,
+    get_object_id,
+    release_objects,
+    view_bytes,
+)
 from dpsplit.tools.simulation.compiler import build_packer, build_unpacker, interpret_function, replace_function
 from dpsplit.tools.simulation.history_frames import FrameWriter
 from dpsplit.tools.simulation.precomputed import choose_draw
 from dpsplit.tools.simulation.precomputed_devices import EventClock, PrecomputedDevice, Route
 from dpsplit.tools.simulation.shared_socket import (
     MAX_ADVANCE_S,
-    Bytes,
     Floats,
     SharedSocket,
     cast_channel,
@@ -39,6 +47,7 @@ from dpsplit.tools.simulation.shared_socket import (
 )
 
 _REQUEST_HEADER_BYTES = REQUEST_STRUCT.size
+_PREFETCH_BYTES = 192  # three records of the history, a slot, or a usual payload
 _REPLY_HEADER_BYTES = REPLY_STRUCT.size
 _pack_request = build_packer(REQUEST_STRUCT)
 _unpack_request = build_unpacker(REQUEST_STRUCT, RequestHeader)
@@ -64,12 +73,13 @@ class _SlotDue(NamedTuple):
 def _create_release(self: DeviceStateMachine, slot: PendingSlot, due: _SlotDue) -> None:
     device = due.device
     level = device.layout.get_level(slot.cost)
-    clean_cells = np.empty(MAX_CELL_COUNT, np.int32)
+    clean_cells = device.layout.clean_cells
     device.layout.encode_draw(device.draws, choose_draw(device.scene, due.timestamp_s), slot.sequence, clean_cells)
-    payload = np.empty(level.payload_size_bytes, np.uint8)
+    content = allocate_bytes(level.payload_size_bytes)
+    payload = view_bytes(content)
     statuses = device.layout.fill_payload(clean_cells, level, payload)
     release = _allocate_release()  # the mechanism's own sampler has drawn its payload
-    release.payload = payload
+    release.payload = content
     release.cost = slot.cost
     release.reports_miss = False
     slot.release = release
@@ -91,10 +101,10 @@ def _create_release(self: DeviceStateMachine, slot: PendingSlot, due: _SlotDue) 
         device.record_sample(slot, clean_cells.view(np.uint8))
 
 
-def _encode_request(header: RequestHeader, body: bytes) -> Bytes:
-    plaintext = np.empty(_REQUEST_HEADER_BYTES + len(view_bytes(body)), np.uint8)
-    _pack_request(plaintext, 0, header)
-    copy_items(plaintext[_REQUEST_HEADER_BYTES:], view_bytes(body))
+def _encode_request(header: RequestHeader, body: bytes) -> Any:
+    plaintext = allocate_bytes(_REQUEST_HEADER_BYTES + len(view_bytes(body)))
+    _pack_request(view_bytes(plaintext), 0, header)
+    copy_items(view_bytes(plaintext)[_REQUEST_HEADER_BYTES:], view_bytes(body))
     return plaintext
 
 
@@ -189,8 +199,11 @@ class CompiledLinks(FlatObject):
     def _run_slot(self, send_at_s: float) -> None:
         frame_index, device_index = divmod(self.slot_number, len(self.devices))
         self.slot_number += 1
+        self.clock.cache_lines.prefetch_lines(self.slot_number % len(self.devices))
         device = self.devices[device_index]
         machine = device.machine
+        _prefetch_frames(device)
+        _prefetch_log(machine.log)
         self._run_timers(device, send_at_s)
         now_s = self._start_event(device, max(send_at_s, device.control_time_s))
         timestamp_s = device.phase_s + frame_index / self.fps
@@ -208,6 +221,10 @@ class CompiledLinks(FlatObject):
             return
         channel = cast_channel(channel_id)
         device = self.devices[channel.device_index]
+        next_channel_id = self.socket.get_next_channel_id()
+        if next_channel_id:
+            self.clock.cache_lines.prefetch_lines(cast_channel(next_channel_id).device_index)
+        _prefetch_frames(device)
         self._run_timers(device, time_s)
         now_s = self._start_event(device, time_s)
         for route in device.routes:
@@ -224,14 +241,23 @@ class CompiledLinks(FlatObject):
         channel.deliver_message(plaintext)
 
     def _perform_actions(self, device: PrecomputedDevice, now_s: float) -> None:
-        for action in device.machine.take_actions():
-            if type(action) is DeliverResult:
-                device.record_result(_cast_result(action), now_s)
-            elif type(action) is ReportStatement and _cast_report(action).number == device.held_statement_number:
-                pass  # each window repeats it
-            elif not (type(action) is SendDatagram and self._send_datagram(device, _cast_datagram(action), now_s)):
-                device.perform_action(action, now_s)
+        actions = device.machine._actions
+        while actions and self._perform_frame_action(device, actions[0], now_s):
+            actions.pop(0)
+        if actions:  # the driver may give the machine further inputs
+            for action in device.machine.take_actions():
+                if not self._perform_frame_action(device, action, now_s):
+                    device.perform_action(action, now_s)
         self.clock.timers_s[device.index] = device.machine.timer_s
+
+    def _perform_frame_action(self, device: PrecomputedDevice, action: Action, now_s: float) -> bool:
+        """Return False if the device's driver must perform it."""
+        if type(action) is DeliverResult:
+            device.record_result(_cast_result(action), now_s)
+            return True
+        if type(action) is ReportStatement:  # each window repeats it
+            return bool(_cast_report(action).number == device.held_statement_number)
+        return type(action) is SendDatagram and self._send_datagram(device, _cast_datagram(action), now_s)
 
     def _has_fault(self, route: Route) -> bool:
         return bool(self.fault_values[self.fault_index] + self.fault_values[route.fault_index] > 0)
@@ -255,6 +281,23 @@ class CompiledLinks(FlatObject):
                 device.scan_datagram(plaintext)
             return True
         return False
+
+
+def _prefetch_frames(device: PrecomputedDevice) -> None:
+    """These addresses change too often for `CacheLines`."""
+    machine = device.machine
+    prefetch_bytes(np.int64(device.writer._window.ctypes.data) + device.writer._offset, _PREFETCH_BYTES)  # type: ignore[attr-defined]
+    prefetch_bytes(get_object_id(machine.latest_slot), _PREFETCH_BYTES)
+    prefetch_bytes(get_items_address(machine._actions), 1)
+    prefetch_bytes(get_items_address(machine.queue.slots), 1)
+    prefetch_bytes(get_items_address(machine.sessions.pending), 1)
+    prefetch_bytes(get_items_address(device.routes), 1)
+
+
+def _prefetch_log(log: ReleaseLog) -> None:
+    index = (log.newest_sequence + 1) % len(log._records)
+    prefetch_rows(log._records, index, index + 1)
+    prefetch_bytes(np.int64(log._payloads[index].ctypes.data), _PREFETCH_BYTES)
 
 
 def _is_known_to_link(header: ReplyHeader, route: Route) -> bool:

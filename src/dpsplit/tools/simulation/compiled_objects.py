@@ -30,12 +30,15 @@ from dpsplit.common.flat_objects import ADDRESS_SUFFIX, ArrayOf, FlatObject
 
 BYTE_POINTER = ir.IntType(8).as_pointer()
 INTEGER = ir.IntType(64)
+_REFERENCE_COUNT = ir.IntType(32)  # its low half, which is negative for an immortal object (PEP 683)
+_NEW_SLOT_ID = ir.IntType(32)(65)  # Py_tp_new
 _WORD_BYTES = 8
 # Offsets in CPython's structures.
 _TYPE_OFFSET = object.__basicsize__ - _WORD_BYTES
 _BUFFER_OFFSET = object.__basicsize__  # of a `ctypes` object's pointer to its fields
 _SIZE_OFFSET = object.__basicsize__  # of a list or of bytes
 _ITEMS_OFFSET = _SIZE_OFFSET + _WORD_BYTES  # of a list's pointer to its items
+_CAPACITY_OFFSET = _ITEMS_OFFSET + _WORD_BYTES
 _CONTENT_OFFSET = bytes.__basicsize__ - 1
 _DEFINITION_OFFSET = MemberDescriptorType.__basicsize__ - _WORD_BYTES  # of a descriptor's pointer to its `PyMemberDef`
 _MEMBER_OFFSET = 2 * _WORD_BYTES  # of `PyMemberDef.offset`
@@ -59,17 +62,20 @@ _lower_cast: Callable[..., _Decorator] = extending.lower_cast
 _register_box: Callable[..., _Decorator] = extending.box
 _define_result: Callable[..., _Decorator] = imputils.iternext_impl
 
-# With these items, `release_objects` leaves the list's memory allocated.
-_PLACEHOLDER_COUNT = 512
-
-_retained_objects: list[object] = [None] * _PLACEHOLDER_COUNT
+_retained_objects: list[object] = []
 
 
-class _RetainedObjects:
-    """Unpickles as `_retained_objects` itself."""
+class GlobalReference:
+    """Unpickles as the module's variable itself, so cached machine code finds that of the running process."""
+
+    def __init__(self, module_name: str, variable_name: str) -> None:
+        self._name = f"{module_name}:{variable_name}"
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return pkgutil.resolve_name, (f"{__name__}:_retained_objects",)
+        return pkgutil.resolve_name, (self._name,)
+
+
+_RETAINED_OBJECTS = GlobalReference(__name__, "_retained_objects")
 
 
 class ObjectType(types.Type):
@@ -142,19 +148,76 @@ def _load_constant(context: Any, builder: Any, constant: object) -> Any:
     return builder.load(variable)
 
 
+def _call_api(builder: Any, name: str, result_type: Any, *arguments: Any) -> Any:
+    function_type = ir.FunctionType(result_type, [argument.type for argument in arguments])
+    return builder.call(cgutils.get_or_insert_function(builder.module, function_type, name), arguments)
+
+
+def _add_reference(builder: Any, value: Any) -> Any:
+    pointer = builder.bitcast(value, _REFERENCE_COUNT.as_pointer())
+    count = builder.load(pointer)
+    is_mortal = builder.icmp_signed(">=", count, _REFERENCE_COUNT(0))
+    builder.store(builder.add(count, builder.zext(is_mortal, _REFERENCE_COUNT)), pointer)
+    return value
+
+
+def _drop_reference(context: Any, builder: Any, value: Any) -> None:
+    pointer = builder.bitcast(value, _REFERENCE_COUNT.as_pointer())
+    count = builder.load(pointer)
+    with builder.if_else(builder.icmp_signed(">", count, _REFERENCE_COUNT(1))) as (if_shared, if_last):
+        with if_shared:
+            builder.store(builder.sub(count, _REFERENCE_COUNT(1)), pointer)
+        with if_last:
+            context.get_python_api(builder).decref(value)
+
+
+def _locate_item(builder: Any, items: Any, index: Any) -> Any:
+    return builder.gep(builder.load(_locate_value(builder, items, _ITEMS_OFFSET, BYTE_POINTER.as_pointer())), [index])
+
+
+def _append_reference(context: Any, builder: Any, items: Any, value: Any) -> None:
+    """The list takes over the caller's reference."""
+    size = _load_size(builder, items)
+    capacity = builder.load(_locate_value(builder, items, _CAPACITY_OFFSET, INTEGER))
+    with builder.if_else(builder.icmp_signed("<", size, capacity), likely=True) as (if_room, if_full):
+        with if_room:
+            builder.store(value, _locate_item(builder, items, size))
+            builder.store(builder.add(size, INTEGER(1)), _locate_value(builder, items, _SIZE_OFFSET, INTEGER))
+        with if_full:
+            context.get_python_api(builder).list_append(items, value)
+            context.get_python_api(builder).decref(value)
+
+
+def _take_reference(builder: Any, items: Any, index: Any) -> Any:
+    """Remove an item, and return the list's reference to it. Unlike the interpreter, this keeps the list's memory."""
+    last_index = builder.sub(_load_size(builder, items), INTEGER(1))
+    value = builder.load(_locate_item(builder, items, index))
+    with cgutils.for_range(builder, last_index, start=index) as loop:
+        pointer = _locate_item(builder, items, loop.index)
+        builder.store(builder.load(builder.gep(pointer, [INTEGER(1)])), pointer)
+    builder.store(last_index, _locate_value(builder, items, _SIZE_OFFSET, INTEGER))
+    return value
+
+
+def _retain_reference(context: Any, builder: Any, value: Any) -> Any:
+    """Take over the caller's reference until `release_objects`."""
+    _append_reference(context, builder, _load_constant(context, builder, _RETAINED_OBJECTS), value)
+    return value
+
+
 def _retain_object(context: Any, builder: Any, value: Any) -> Any:
-    api = context.get_python_api(builder)
-    with builder.if_then(builder.icmp_unsigned("!=", value, api.borrow_none())):
-        api.list_append(_load_constant(context, builder, _RetainedObjects()), value)
+    with builder.if_then(builder.icmp_unsigned("!=", value, context.get_python_api(builder).borrow_none())):
+        _retain_reference(context, builder, _add_reference(builder, value))
     return value
 
 
 @define_intrinsic
 def release_objects(context: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        api = context.get_python_api(builder)
-        objects = _load_constant(context, builder, _RetainedObjects())
-        api.list_setslice(objects, INTEGER(_PLACEHOLDER_COUNT), _load_size(builder, objects), None)
+        objects = _load_constant(context, builder, _RETAINED_OBJECTS)
+        with cgutils.for_range(builder, _load_size(builder, objects)):
+            last_index = builder.sub(_load_size(builder, objects), INTEGER(1))
+            _drop_reference(context, builder, _take_reference(builder, objects, last_index))
         return context.get_dummy_value()
 
     return types.none(), generate_code
@@ -185,8 +248,7 @@ def _unbox_value(context: Any, builder: Any, value_type: Any, value: Any) -> Any
 @_register_box(ListType)
 @_register_box(ObjectType)
 def _box_object(object_type: ObjectType, value: Any, box_context: Any) -> Any:
-    box_context.pyapi.incref(value)
-    return value
+    return _add_reference(box_context.builder, value)
 
 
 @_lower_cast(ObjectType, ObjectType)
@@ -197,14 +259,15 @@ def _cast_object(context: Any, builder: Any, source_type: Any, target_type: Any,
 @_lower_cast(types.Integer, ObjectType)
 @_lower_cast(types.Array, ObjectType)
 def _cast_value(context: Any, builder: Any, source_type: Any, target_type: Any, value: Any) -> Any:
-    content = _retain_object(context, builder, _box_value(context, builder, source_type, value))
-    context.get_python_api(builder).decref(content)
-    return content
+    return _retain_reference(context, builder, _box_value(context, builder, source_type, value))
 
 
 @functools.cache
-def build_constant(constant: object) -> Callable[[], Any]:
-    """Return a function for compiled code, which gives an object that `pickle` can name or copy."""
+def build_constant(constant: object, python_class: type[Any] | None = None) -> Callable[[], Any]:
+    """Return a function for compiled code, which gives an object that `pickle` can name or copy.
+
+    A `GlobalReference` needs the `python_class` of its variable.
+    """
 
     @define_intrinsic
     def get_constant(context: Any) -> Any:
@@ -213,7 +276,7 @@ def build_constant(constant: object) -> Callable[[], Any]:
                 return context.get_python_api(builder).borrow_none()
             return _load_constant(context, builder, constant)
 
-        return ObjectType(type(constant))(), generate_code
+        return ObjectType(python_class or type(constant))(), generate_code
 
     return get_constant
 
@@ -222,27 +285,30 @@ def lower_call(
     context: Any, builder: Any, function: Any, result_type: Any, values: Any, keywords: tuple[str, ...] = ()
 ) -> Any:
     """Call `function` in the interpreter, and pass on its exception. `values` are pairs of a type and a value."""
-    api = context.get_python_api(builder)
     objects = [_box_value(context, builder, *pair) for pair in values]
     array = cgutils.alloca_once_value(builder, cgutils.pack_array(builder, objects, BYTE_POINTER))
-    call_type = ir.FunctionType(BYTE_POINTER, [BYTE_POINTER, BYTE_POINTER, INTEGER, BYTE_POINTER])
-    result = builder.call(
-        cgutils.get_or_insert_function(builder.module, call_type, "PyObject_Vectorcall"),
-        [
-            _load_constant(context, builder, function),
-            builder.bitcast(array, BYTE_POINTER),
-            INTEGER(len(objects) - len(keywords)),
-            _load_constant(context, builder, keywords) if keywords else BYTE_POINTER(None),
-        ],
+    result = _call_api(
+        builder,
+        "PyObject_Vectorcall",
+        BYTE_POINTER,
+        _load_constant(context, builder, function),
+        builder.bitcast(array, BYTE_POINTER),
+        INTEGER(len(objects) - len(keywords)),
+        _load_constant(context, builder, keywords) if keywords else BYTE_POINTER(None),
     )
     for argument in objects:
-        api.decref(argument)
+        _drop_reference(context, builder, argument)
+    return _take_result(context, builder, result_type, result)
+
+
+def _take_result(context: Any, builder: Any, result_type: Any, result: Any) -> Any:
+    """Take a new reference, or the null pointer of an exception."""
     with builder.if_then(cgutils.is_null(builder, result), likely=False):
         context.call_conv.return_exc(builder)
     if isinstance(result_type, ObjectType):
-        _retain_object(context, builder, result)
+        return _retain_reference(context, builder, result)
     value = _unbox_value(context, builder, result_type, result)
-    api.decref(result)
+    context.get_python_api(builder).decref(result)
     return context.get_dummy_value() if result_type == types.none else value
 
 
@@ -268,12 +334,26 @@ def build_allocator(python_class: Any) -> Callable[[], Any]:
     @define_intrinsic
     def allocate_object(context: Any) -> Any:
         def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-            class_argument = (ObjectType(type), _load_constant(context, builder, python_class))
-            return lower_call(context, builder, python_class.__new__, signature.return_type, [class_argument])
+            class_object = _load_constant(context, builder, python_class)
+            new_type = ir.FunctionType(BYTE_POINTER, [BYTE_POINTER] * 3).as_pointer()
+            new = _call_api(builder, "PyType_GetSlot", new_type, class_object, _NEW_SLOT_ID)
+            result = builder.call(new, [class_object, _load_constant(context, builder, ()), BYTE_POINTER(None)])
+            return _take_result(context, builder, signature.return_type, result)
 
         return ObjectType(python_class)(), generate_code
 
     return allocate_object
+
+
+@define_intrinsic
+def allocate_bytes(context: Any, size: Any) -> Any:
+    """Return `bytes`, which the caller must fill through `view_bytes` before anything reads them."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        result = context.get_python_api(builder).bytes_from_string_and_size(BYTE_POINTER(None), arguments[0])
+        return _take_result(context, builder, signature.return_type, result)
+
+    return ObjectType(bytes)(types.int64), generate_code
 
 
 @functools.cache
@@ -348,7 +428,8 @@ def _store_attribute(context: Any, builder: Any, signature: Any, arguments: Any,
         pointer = _locate_value(builder, arguments[0], slot[1], BYTE_POINTER)
         previous_value = builder.load(pointer)
         builder.store(_box_value(context, builder, value_type, arguments[1]), pointer)
-        context.get_python_api(builder).decref(previous_value)
+        with builder.if_then(cgutils.is_not_null(builder, previous_value)):
+            _drop_reference(context, builder, previous_value)
         return
     field_type = _FIELD_TYPES[object_type.python_class.field_types[name]]  # the interpreter alone assigns an array
     pointer = _locate_field(builder, object_type, arguments[0], name, context.get_data_type(field_type))
@@ -365,8 +446,9 @@ def _load_size(builder: Any, value: Any) -> Any:
 
 
 def _load_item(context: Any, builder: Any, item_type: Any, items: Any, index: Any) -> Any:
-    array = builder.load(_locate_value(builder, items, _ITEMS_OFFSET, BYTE_POINTER.as_pointer()))
-    item = _retain_object(context, builder, builder.load(builder.gep(array, [index])))
+    item = builder.load(_locate_item(builder, items, index))
+    if isinstance(item_type, ObjectType):
+        return _retain_reference(context, builder, _add_reference(builder, item))
     return _unbox_value(context, builder, item_type, item)
 
 
@@ -436,10 +518,46 @@ def _convert_integer(context: Any, builder: Any, signature: Any, arguments: Any)
     return _unbox_value(context, builder, types.int64, arguments[0])
 
 
+def _has_flat_items(list_type: ListType) -> bool:
+    """A flat object equals only itself."""
+    return isinstance(list_type.item_type, ObjectType) and issubclass(list_type.item_type.python_class, FlatObject)
+
+
+@define_intrinsic
+def _delete_item(context: Any, items: Any, index: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        _drop_reference(context, builder, _take_reference(builder, *arguments))
+        return context.get_dummy_value()
+
+    return types.none(items, types.int64), generate_code
+
+
+def _contains_item(items: Any, item: Any) -> bool:
+    for other_item in items:  # noqa: SIM110 (Numba has no generator expressions)
+        if other_item is item:
+            return True
+    return False
+
+
+def _pop_item(items: Any, index: int) -> Any:
+    item = items[index]
+    _delete_item(items, index)
+    return item
+
+
+def _remove_item(items: Any, item: Any) -> None:
+    index = 0
+    while items[index] is not item:
+        index += 1
+    _delete_item(items, index)
+
+
 @extending.overload(operator.contains, strict=False)
 def _overload_contains(items: Any, item: Any) -> Any:
+    if not isinstance(items, ListType):
+        return None
     call_function = build_call(operator.contains, types.boolean)
-    return (lambda items, item: call_function((items, item))) if isinstance(items, ListType) else None
+    return _contains_item if _has_flat_items(items) else lambda items, item: call_function((items, item))
 
 
 @extending.overload(operator.delitem, strict=False)
@@ -450,6 +568,19 @@ def _overload_deletion(items: Any, index: Any) -> Any:
 
 def find_list_result_type(list_type: ListType, method_name: str) -> Any:
     return {"pop": list_type.item_type, "copy": list_type}.get(method_name, types.none)
+
+
+def lower_list_method(context: Any, builder: Any, name: str, signature: Any, arguments: Any) -> Any:
+    """The methods that each frame calls are compiled. The interpreter runs the others."""
+    values = list(zip(signature.args, arguments, strict=True))
+    if name == "append":
+        _append_reference(context, builder, arguments[0], _box_value(context, builder, *values[1]))
+        return context.get_dummy_value()
+    if name == "pop" and len(arguments) == 2:
+        return context.compile_internal(builder, _pop_item, signature, arguments)
+    if name == "remove" and _has_flat_items(signature.args[0]):
+        return context.compile_internal(builder, _remove_item, signature, arguments)
+    return lower_call(context, builder, getattr(list, name), signature.return_type, values)
 
 
 @define_intrinsic
@@ -492,3 +623,13 @@ def get_object_id(context: Any, value: Any) -> Any:
         return builder.ptrtoint(arguments[0], INTEGER)
 
     return types.int64(value), generate_code
+
+
+@define_intrinsic
+def get_items_address(context: Any, items: Any) -> Any:
+    """Return where a list keeps its pointers."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.ptrtoint(_locate_item(builder, arguments[0], INTEGER(0)), INTEGER)
+
+    return types.int64(items), generate_code

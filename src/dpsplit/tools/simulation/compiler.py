@@ -228,8 +228,7 @@ def _build_method_type(object_type: ObjectType, name: str) -> Any:
 
     def lower_method(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         if isinstance(object_type, ListType):
-            values = zip(signature.args, arguments, strict=True)
-            return compiled_objects.lower_call(context, builder, getattr(list, name), signature.return_type, values)
+            return compiled_objects.lower_list_method(context, builder, name, signature, arguments)
         return _lower_call(name, context, builder, signature.args, arguments)
 
     lower_builtin(MethodTemplate.key, object_type, types.VarArg(types.Any))(lower_method)

@@ -32,6 +32,7 @@ from dpsplit.detector.graphs import Graphs
 from dpsplit.detector.model import load_initial_model
 from dpsplit.detector.view import CameraView
 from dpsplit.device.frames import Camera
+from dpsplit.device.link import account_link
 from dpsplit.launcher.initialization import OPERATOR_NAME
 from dpsplit.launcher.local_configuration import generate_free_ports
 from dpsplit.privacy.aggregation.masking import SEALING_SUITE, SEED_SIZE_BYTES, sum_masks
@@ -52,7 +53,8 @@ from dpsplit.transport.runtime import Runtime
 _REPETITION_COUNT = 12
 # After these events, the buffers of a model download or of an upload are free.
 RELEASE_EVENTS = ("model_activated", "upload_sent")
-_COLLECTION_INTERVAL_S = 0.2
+_COLLECTION_INTERVAL_S = 0.5
+_MEMORY_CHECK_INTERVAL_S = 10
 _MAX_MEMORY_GROWTH_FACTOR = 2  # between full collections
 _SHARED_THREAD_COUNT = 4  # further threads would only compete with the frames for the interpreter's lock
 _SWITCH_INTERVAL_S = 0.0005  # after each system call, the event loop can wait this long for such a thread
@@ -143,17 +145,21 @@ def _open_unshared_file(path: Path) -> Iterator[BinaryIO]:
     temporary_path.replace(path)
 
 
-def _collect_garbage(max_block_count: int) -> None:
-    """Trace only the recent objects, unless memory has grown beyond `max_block_count`.
+def _collect_recent_garbage() -> None:
+    """The interpreter's own collections follow the net number of allocations.
 
-    The interpreter's own collections follow the net number of allocations. Hundreds of devices replace objects without
-    changing that number, so each collection took 50 to 200 ms.
+    Hundreds of devices replace objects without changing that number, so each of those took 50 to 200 ms.
     """
     gc.collect(1)
+    asyncio.get_running_loop().call_later(_COLLECTION_INTERVAL_S, _collect_recent_garbage)
+
+
+def _collect_all_garbage(max_block_count: int) -> None:
+    """Trace all objects if memory has grown beyond `max_block_count`. Counting the blocks reads every pool of them."""
     if sys.getallocatedblocks() > max_block_count:
         gc.collect()
         max_block_count = _MAX_MEMORY_GROWTH_FACTOR * sys.getallocatedblocks()
-    asyncio.get_running_loop().call_later(_COLLECTION_INTERVAL_S, _collect_garbage, max_block_count)
+    asyncio.get_running_loop().call_later(_MEMORY_CHECK_INTERVAL_S, _collect_all_garbage, max_block_count)
 
 
 def prepare_shared_process() -> None:
@@ -166,9 +172,11 @@ def prepare_shared_process() -> None:
     files.open_file_atomically = _open_unshared_file  # type: ignore[assignment]
     asyncio.timeout = LoopLag().create_timeout  # type: ignore[assignment]
     resolver._MAX_AGE_S = math.inf  # each lookup starts a thread, and no host of a simulation changes its address
+    account_link._SUSPENSION_POLL_INTERVAL_S = math.inf  # a simulation does not outlast its host's suspension
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     gc.disable()
-    _collect_garbage(_MAX_MEMORY_GROWTH_FACTOR * sys.getallocatedblocks())
+    _collect_recent_garbage()
+    _collect_all_garbage(_MAX_MEMORY_GROWTH_FACTOR * sys.getallocatedblocks())
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(_SHARED_THREAD_COUNT))
 
 

@@ -278,13 +278,13 @@ class Host:
             self._cpu_meter.add_reaped_time(process, values["cpu_s"])
         elif kind == fork_server.EXITED and self._is_supervising and not controller.is_exit_expected:
             self._state.crashes.append(f"at {self._table.get_time_s():.1f} s, {process.build_exit_error()}")
-            self._display.print_message(f"crash: {process.build_exit_error()}")
+            self._report_problem(f"crash: {process.build_exit_error()}")
             self._start_task(controller.restart_after_crash())
         elif kind == "worker_crashed" and self._is_supervising:
             self._state.crashes.append(
                 f"at {self._table.get_time_s():.1f} s, a worker of {process.name} raised an exception"
             )
-            self._display.print_message(f"crash: a worker of {process.name}")
+            self._report_problem(f"crash: a worker of {process.name}")
         elif kind == "leadership_acquired":
             self._start_task(self._hosts.put_value(f"leader/{process.role}", 0, process.name.encode()))
         elif kind == "version_committed" and values["contributor_count"]:
@@ -293,6 +293,10 @@ class Host:
             self._display.print_message(values["message"])
         elif kind == "round_aborted":
             self._display.print_message("round {round_number} aborted: {reason}".format(**values))
+
+    def _report_problem(self, text: str) -> None:
+        self._display.print_message(text)
+        self._start_task(self._hosts.report_problem(text))
 
     def _start_task(self, coroutine: Coroutine[Any, Any, object]) -> asyncio.Task[object]:
         task = self._task_group.create_task(coroutine)

@@ -1,8 +1,9 @@
 """Runs the links of one process's precomputed devices in batches, each event at its own time.
 
 A device does not see how late its process is: its clock shows the time of the slot, the reply or the timer, and
-`SharedSocket` subtracts the lag from the simulated round trip. A lag beyond that round trip lengthens it. A slot that
-lags by more than `max_lag_s` is skipped, and a timer runs at most that long ago.
+`SharedSocket` subtracts the lag from the simulated round trip. A lag beyond that round trip lengthens it. After one
+stall, a slot is skipped only if it lags by more than `MAX_STALL_S`. While batches keep lagging, the limit is
+`max_lag_s`, which leaves the other slots time for their replies. A timer runs at most `max_lag_s` ago.
 
 Procedure calls and rounds run as tasks of the event loop. A batch that is due precedes each step of a task, so a burst
 of them delays no frame by more than one step.
@@ -16,6 +17,7 @@ from collections.abc import Callable, Coroutine
 from typing import Any
 
 from dpsplit.device.device import RELEASE_WAIT_S
+from dpsplit.device.link.offload_queue import REPLY_TIMEOUT_S
 from dpsplit.tools.simulation import compiled_links, shared_socket
 from dpsplit.tools.simulation.compiled_links import CompiledLinks
 from dpsplit.tools.simulation.fault_table import FaultTable
@@ -25,6 +27,8 @@ from dpsplit.tools.simulation.scenario import NetworkSettings
 from dpsplit.tools.simulation.shared_socket import SharedSocket
 from dpsplit.tools.simulation.simulated_camera import MAX_LAG_S
 
+# A request that leaves later than this gets no timely reply from an edge that takes its usual p90.
+MAX_STALL_S = REPLY_TIMEOUT_S - RELEASE_WAIT_S - 0.008
 _MIN_TIMEOUT_MARGIN_S = 0.01  # above the longest round trip
 _MIN_LAG_LIMIT_S = 0.04
 _MAX_RETRY_COUNT = 32  # after one stall
@@ -32,10 +36,10 @@ _LAG_REPORT_INTERVAL_S = 5.0
 
 
 def choose_max_lag_s(network: NetworkSettings, frame_rate: float) -> float:
-    """Return how late a process of `frame_rate` may start a slot.
+    """Return how late a process of `frame_rate` may keep starting its slots.
 
-    A release that leaves after its session's timeout is sent again, by the interpreter. A dense process allows few of
-    those, since their cost would delay the next ones as much.
+    A release that leaves after its session's timeout is sent again. A dense process allows few of those, since their
+    cost would delay the next ones as much.
     """
     timeout_s = (network.round_trip_ms + network.jitter_ms) / 1000 + _MIN_TIMEOUT_MARGIN_S
     return min(MAX_LAG_S, max(_MIN_LAG_LIMIT_S, timeout_s) + _MAX_RETRY_COUNT / frame_rate)
@@ -93,6 +97,7 @@ class LinkRunner:
         self._table = table
         self._row = row
         self._max_lag_s = max_lag_s
+        self._is_lagging = False  # in the previous batch
         self._phases_s = [device.plan.phase_s for device in devices]
         self._completion = asyncio.Event()
         self._longest_lag_s = 0.0
@@ -171,10 +176,12 @@ class LinkRunner:
         links = self._links
         if links.end_slot_number:
             self._longest_lag_s = max(self._longest_lag_s, now_s - self._clock.horizon_s)
-        self._clock.horizon_s = now_s
         links.min_timer_s = now_s - self._max_lag_s
-        if links.get_slot_time_s() < links.min_timer_s:
-            self._skip_slots_before(links.min_timer_s)
+        min_slot_s = links.min_timer_s if self._is_lagging else now_s - MAX_STALL_S
+        self._is_lagging = self._clock.horizon_s < links.min_timer_s
+        if links.get_slot_time_s() < min_slot_s:
+            self._skip_slots_before(min_slot_s)
+        self._clock.horizon_s = now_s
         self._socket.change_address(int(self._table.address_numbers[self._row]))
         self._socket.index_channels()
         compiled_links.run_events(id(links))

@@ -14,7 +14,7 @@ from dpsplit.detector.frames import FRAME_RATE_HZ
 from dpsplit.privacy.cell_grid import compute_scalar_dither, locate_cell
 from dpsplit.privacy.emission import EmittedObjects
 from dpsplit.privacy.layout import STATUS_INTERVAL, ReleaseLayout
-from dpsplit.privacy.levels import Level
+from dpsplit.privacy.levels import MAX_CELL_COUNT, Level
 from dpsplit.privacy.release import NO_CELL, CleanCells, limit_cells, sample_cells
 from dpsplit.tools.simulation.compiler import freeze_array
 from dpsplit.tools.simulation.frame_bank import BankCamera
@@ -86,12 +86,17 @@ class LayoutTable(FlatObject):
     _min_shapes: _Table
     _anchor_rows: _Table
     _levels: list[LevelTable]
+    # Buffers for one release at a time.
+    clean_cells: Annotated[CleanCells, ArrayOf(np.int32)]
+    _statuses: _Integers
 
     def __init__(self, layout: ReleaseLayout) -> None:
         self._grid_cell_count = layout.grid.cell_count
         self._min_shapes = np.array(layout.grid.min_shapes)
         self._anchor_rows = np.array(layout.grid.anchor_rows, np.float64)
         self._levels = [LevelTable(level) for level in layout.levels.values()]
+        self.clean_cells = np.empty(MAX_CELL_COUNT, np.int32)
+        self._statuses = np.empty(max(level.slot_count for level in self._levels), np.int64)
 
     def get_level(self, cost: int) -> Any:
         for level in self._levels:
@@ -118,7 +123,7 @@ class LayoutTable(FlatObject):
         cell_indexes = limit_cells(sample_cells(freeze_array(clean_cells), level), level)
         payload.fill(255)
         item_size = level.payload_size_bytes // level.slot_count
-        statuses = np.empty(len(cell_indexes), np.int64)
+        statuses = self._statuses[: len(cell_indexes)]
         for index in range(len(cell_indexes)):
             cell = np.int64(cell_indexes[index])
             statuses[index] = cell - self._grid_cell_count

@@ -35,6 +35,7 @@ from dpsplit.device.transitions import Action, DeliverResult, Input, ReportState
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.datagrams import DEADLINE_MS, get_digest_prefix
 from dpsplit.rounds.clients.model_file import MODEL_FILE_NAME, ModelFileWriter, StoredModel
+from dpsplit.tools.simulation.cache_lines import CacheLines
 from dpsplit.tools.simulation.compiler import interpret_function
 from dpsplit.tools.simulation.fault_table import FaultTable
 from dpsplit.tools.simulation.fleet import DevicePlan
@@ -80,10 +81,12 @@ class EventClock(FlatObject):
     horizon_s: float  # every event until this time has been handled
     event_time_s: float  # while one is handled, and otherwise 0
     timers_s: Floats  # of the state machines, by device
+    cache_lines: CacheLines
 
     def __init__(self, device_count: int) -> None:
         self.horizon_s = time.monotonic()
         self.timers_s = np.full(device_count, math.inf)
+        self.cache_lines = CacheLines(device_count)
 
     def get_time_s(self) -> float:
         return self.event_time_s or time.monotonic()
@@ -188,7 +191,7 @@ class PrecomputedDevice(FlatObject):
         self.draws = draws
         self.routes = []
         self.held_statement_number = -1
-        self._routed_sessions: tuple[object, ...] = ()
+        self._routed_sessions: tuple[object, object] = (None, None)
         self._table = table
         self._table_values = table.values
         self._offloaded_count_index = table.locate_offloaded_count(row)
@@ -217,8 +220,24 @@ class PrecomputedDevice(FlatObject):
         link = self.driver._link
         sessions = (link._primary, link._standby)
         if sessions != self._routed_sessions:
+            is_primary_new = sessions[0] is not self._routed_sessions[0]
             self._routed_sessions = sessions
-            self.routes[:] = [Route(session, self._table) for session in sessions if session]
+            old_routes = {id(route.session): route for route in self.routes}
+            self.routes[:] = [old_routes.get(id(each)) or Route(each, self._table) for each in sessions if each]
+            if self.routes and is_primary_new:
+                self._update_cache_lines()
+
+    def _update_cache_lines(self) -> None:
+        machine = self.machine
+        sessions = machine.sessions
+        slots = (machine.latest_slot, *machine.queue.slots, *sessions.pending, *sessions.overdue)
+        arrays = (self._capture_times_s, self._capture_model_prefixes)
+        self.clock.cache_lines.set_lines(
+            self.index,
+            self,
+            excluded_objects=(self.draws, self.layout, sessions.standby, *slots),
+            addresses=(self.routes[0].channel._context, *(array.ctypes.data for array in arrays)),
+        )
 
     def record_capture(self, frame_index: int, captured_at_s: float, now_s: float) -> None:
         index = frame_index % len(self._capture_times_s)

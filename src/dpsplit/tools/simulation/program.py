@@ -69,6 +69,7 @@ _MAX_BATCH_INTERVAL_S = 0.012
 _MAX_HELD_REPLY_S = 0.5  # a process has room for the replies of this time
 # At a low frame rate, wake-ups cost more than frames, so all processes share a coarse grid if no link has a delay.
 _SPARSE_BATCH_INTERVAL_S, _MAX_SPARSE_FRAME_RATE = 0.02, 500
+_MIN_HUGE_PAGE_DEVICE_COUNT = 100  # a huge page is a private copy of what the process may have shared
 _APPROVER_NICENESS = 12  # in a deployment it has a machine of its own, and delays no frame
 # The events that the runner follows, with the values that it needs of each.
 _FORWARDED_EVENTS = {
@@ -330,7 +331,13 @@ class SimulationProgram:
         # A random offset keeps the processes of a busy host from waking together.
         schedule = (_SPARSE_BATCH_INTERVAL_S, 0) if self._has_sparse_frames else (interval_s, random.random())
         running_devices = [_RunningDevice(each.runtime, each.recorder, each.driver, each.run) for each in devices]
-        await self._run_devices(running_devices, [runner.run_slots], notify, [lambda: runner.run_batches(*schedule)])
+        await self._run_devices(
+            running_devices,
+            [runner.run_slots],
+            notify,
+            services=[lambda: runner.run_batches(*schedule)],
+            prepare_frames=clock.cache_lines.use_huge_pages if len(plans) >= _MIN_HUGE_PAGE_DEVICE_COUNT else None,
+        )
 
     def _build_result_counter(self, row: int) -> Callable[[Reason | None], None]:
         counts = {None: self._table.offloaded_counts} | {
@@ -349,6 +356,7 @@ class SimulationProgram:
         sources: Sequence[_RunSource],
         notify: Callable[..., None],
         services: Sequence[Callable[[], Coroutine[Any, Any, None]]] = (),
+        prepare_frames: Callable[[], Coroutine[Any, Any, None]] | None = None,
     ) -> None:
         """All devices of a host start together, once each has done the work that needs no server."""
         header = self._table.header
@@ -370,6 +378,8 @@ class SimulationProgram:
             offline_count -= 1
             if offline_count:
                 return
+            if prepare_frames:
+                await prepare_frames()
             notify(Ready.name)
 
         async def capture_frames() -> None:

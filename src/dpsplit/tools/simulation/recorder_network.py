@@ -69,7 +69,7 @@ class RecordingNetwork(Network):
         if method_name == REPLAY_SEGMENT.name:
             self._record_segment(request)
         else:
-            self.scan_message(request, method_name)
+            self.screen_message(request, method_name)
         if call_id & (call_id - 1) == 0 or call_id % _SCAN_REPORT_INTERVAL == 0:
             self._append_event(recorded_events.CallsScanned(call_id - self._reported_call_count))
             self._reported_call_count = call_id
@@ -89,7 +89,7 @@ class RecordingNetwork(Network):
             await self._scan_download(response)
             self._record_download(decode_message(request, GetModelRequest), response)
         else:
-            self.scan_message(response, method_name)
+            self.screen_message(response, method_name)
         if method_name == SUM_UPLOADS.name:
             listing, masked_sum = decode_message(request, SumUploadsRequest), decode_message(response, bytes)
             self._append_event(
@@ -118,7 +118,7 @@ class RecordingNetwork(Network):
     def record_closed_channel(self, channel_id: int) -> None:
         self._append_event(recorded_events.ChannelClosed(channel_id))
 
-    def scan_datagram(self, plaintext: bytes, link_name: str = "a datagram") -> None:
+    def screen_message(self, plaintext: bytes, link_name: str = "a datagram") -> None:
         if self._is_suspect is None or self._is_suspect(plaintext):
             self.scan_message(plaintext, link_name)
 
@@ -165,7 +165,7 @@ class RecordingNetwork(Network):
         )
 
     def _record_segment(self, content: bytes) -> None:
-        self.scan_datagram(content, REPLAY_SEGMENT.name)
+        self.screen_message(content, REPLAY_SEGMENT.name)
         request = decode_message(content, ReplayRequest)
         payloads = memoryview(request.segment.payloads)
         ends = request.segment.read_releases()["size_bytes"].cumsum().tolist()
@@ -199,7 +199,7 @@ class RecordingChannel:
         header = RequestHeader._make(REQUEST_STRUCT.unpack_from(content))
         body = plaintext[REQUEST_STRUCT.size :]
         self._writer.append_request(self._network.get_time_s(), self.channel_id, header, body)
-        self._network.scan_datagram(plaintext)
+        self._network.screen_message(plaintext)
         self.inner_channel.send_message(plaintext)
 
     def receive_message(self, plaintext: bytes) -> None:
@@ -209,7 +209,7 @@ class RecordingChannel:
         if self._network.keeps_replies:
             self._network.latest_reply_body = body
         self._writer.append_reply(self._network.get_time_s(), self.channel_id, header, body)
-        self._network.scan_datagram(plaintext)
+        self._network.screen_message(plaintext)
         self._on_message(plaintext)
 
     def close(self) -> None:

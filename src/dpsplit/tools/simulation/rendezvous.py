@@ -24,7 +24,11 @@ from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.tools.simulation.placement import Placement
 
 HOST_TIMEOUT_S = 600
+SUMMARY_TOPIC = "summary"
 _HEARTBEAT_INTERVAL_S, _HEARTBEAT_TIMEOUT_S = 5, 60
+_SILENCE_REPORT_DELAY_S = 3 * _HEARTBEAT_INTERVAL_S
+_PROBLEM_TOPIC = "problem"
+_MAX_PROBLEM_LENGTH = 2000
 _MAX_MESSAGE_BYTES = 256 * 2**20
 _LONG_POLL_S = 5
 _REQUEST_TIMEOUT_S = 60
@@ -45,13 +49,17 @@ class _Response(msgspec.Struct, frozen=True):
 
 
 class LocalRendezvous:
-    def __init__(self) -> None:
+    def __init__(self, on_problem: Callable[[int, str], None] = lambda host_index, text: None) -> None:
+        """`on_problem` gets what another host reports, and the start of its silence."""
+        self._on_problem = on_problem
         self._values_by_topic: dict[str, dict[int, bytes]] = {}
         self._written_at_s: dict[int, float] = {}
         self._changed = asyncio.Condition()
 
     async def send_request(self, request: _Request) -> _Response:
         """Store the request's value, or else return the topic's values after a short wait for `min_count` of them."""
+        if request.topic == _PROBLEM_TOPIC and request.value:
+            self._on_problem(request.host_index, request.value.decode(errors="replace"))
         values = self._values_by_topic.setdefault(request.topic, {})
         async with self._changed:
             if request.value is None:
@@ -63,6 +71,18 @@ class LocalRendezvous:
             self._changed.notify_all()
         return _Response({}, time.monotonic())
 
+    async def report_silent_hosts(self) -> NoReturn:
+        """A host that has published its summary has ended."""
+        reported_times_s: dict[int, float] = {}
+        while True:
+            await asyncio.sleep(_HEARTBEAT_INTERVAL_S)
+            for index, written_at_s in self._written_at_s.items():
+                is_running = index > 0 and index not in self._values_by_topic.get(SUMMARY_TOPIC, {})
+                silence_s = time.monotonic() - written_at_s
+                if is_running and silence_s > _SILENCE_REPORT_DELAY_S and reported_times_s.get(index) != written_at_s:
+                    reported_times_s[index] = written_at_s
+                    self._on_problem(index, f"no heartbeat for {silence_s:.0f} s")
+
 
 def derive_cipher(secret: str, run_description: bytes) -> Fernet:
     """Hosts that disagree on the secret or on `run_description` cannot read each other's messages."""
@@ -71,8 +91,10 @@ def derive_cipher(secret: str, run_description: bytes) -> Fernet:
 
 
 @contextlib.asynccontextmanager
-async def serve_rendezvous(host: str, port: int, cipher: Fernet) -> AsyncIterator[LocalRendezvous]:
-    rendezvous = LocalRendezvous()
+async def serve_rendezvous(
+    host: str, port: int, cipher: Fernet, on_problem: Callable[[int, str], None]
+) -> AsyncIterator[LocalRendezvous]:
+    rendezvous = LocalRendezvous(on_problem)
 
     async def handle_request(http_request: web.Request) -> web.Response:
         try:
@@ -85,10 +107,12 @@ async def serve_rendezvous(host: str, port: int, cipher: Fernet) -> AsyncIterato
     application.router.add_post("/", handle_request)
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=1)
     await runner.setup()
+    silence_task = asyncio.create_task(rendezvous.report_silent_hosts())
     try:
         await web.TCPSite(runner, host, port, backlog=1024).start()
         yield rendezvous
     finally:
+        silence_task.cancel()
         await runner.cleanup()
 
 
@@ -133,6 +157,13 @@ class HostGroup:
         while True:
             await self.publish_value("heartbeat")
             await asyncio.sleep(_HEARTBEAT_INTERVAL_S)
+
+    async def report_problem(self, text: str) -> None:
+        """Put `text` into the first host's log, if that host answers soon. It shows its own problems itself."""
+        if self.host_index:
+            with contextlib.suppress(DpsplitError):
+                content = text[:_MAX_PROBLEM_LENGTH].encode(errors="replace")
+                await wait_with_timeout(self.publish_value(_PROBLEM_TOPIC, content), _LONG_POLL_S)
 
     async def put_value(self, topic: str, host_index: int, value: bytes) -> None:
         await self._rendezvous.send_request(_Request(topic, host_index=host_index, value=value))

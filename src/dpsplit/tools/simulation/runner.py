@@ -20,6 +20,7 @@ from dpsplit.tools.simulation.layout import Layout
 from dpsplit.tools.simulation.monitor import Display
 from dpsplit.tools.simulation.placement import Placement
 from dpsplit.tools.simulation.rendezvous import (
+    SUMMARY_TOPIC,
     HostGroup,
     LocalRendezvous,
     RemoteRendezvous,
@@ -55,16 +56,16 @@ def has_failed(report: dict[str, Any]) -> bool:
 
 
 async def _run_host(scenario: Scenario, layout: Layout, display: Display, placement: Placement, secret: str) -> bool:
-    async with _join_hosts(scenario, placement, secret) as hosts:
+    async with _join_hosts(scenario, placement, secret, display) as hosts:
         configuration = await prepare_deployment(scenario, layout, placement, hosts)
         await Host(scenario, configuration, layout, placement, hosts, display).run_scenario()
         summary = b""  # The first host's own history is checked with the report.
         if hosts.host_index:
             display.print_message("checking this host's history")
             summary = (await asyncio.to_thread(write_host_summary, layout.history_directory)).read_bytes()
-        await hosts.publish_value("summary", summary)
+        await hosts.publish_value(SUMMARY_TOPIC, summary)
         if hosts.host_index == 0:
-            summaries = await hosts.wait_for_all_values("summary", _SUMMARY_TIMEOUT_S)
+            summaries = await hosts.wait_for_all_values(SUMMARY_TOPIC, _SUMMARY_TIMEOUT_S)
             for index in range(1, len(placement.addresses)):
                 summary = summaries.get(index) or _summarize_lost_host(scenario, placement, index)
                 (layout.history_directory / SUMMARY_FILE_PATTERN.replace("*", str(index))).write_bytes(summary)
@@ -85,18 +86,34 @@ def _summarize_lost_host(scenario: Scenario, placement: Placement, host_index: i
 
 
 @contextlib.asynccontextmanager
-async def _join_hosts(scenario: Scenario, placement: Placement, secret: str) -> AsyncIterator[HostGroup]:
+async def _join_hosts(
+    scenario: Scenario, placement: Placement, secret: str, display: Display
+) -> AsyncIterator[HostGroup]:
+    """A failure within the block reaches the first host, which goes on waiting, since this host can rejoin."""
+
+    def print_problem(host_index: int, text: str) -> None:
+        display.print_message(f"host {host_index} ({placement.addresses[host_index]}): {text}")
+
     if placement.ports is None or len(placement.addresses) == 1:
         yield HostGroup(LocalRendezvous(), placement)
         return
     cipher, port = derive_cipher(secret, placement.describe_run(scenario)), placement.ports.start
     async with contextlib.AsyncExitStack() as stack:
         if placement.host_index == 0:
-            server = serve_rendezvous(placement.listen_host or placement.addresses[0], port, cipher)
+            server = serve_rendezvous(placement.listen_host or placement.addresses[0], port, cipher, print_problem)
             hosts = HostGroup(await stack.enter_async_context(server), placement)
         else:
             session = await stack.enter_async_context(aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)))
             hosts = HostGroup(RemoteRendezvous(session, placement.addresses[0], port, cipher), placement)
             await hosts.wait_for_value("run-id")  # reports a wrong secret or an unreachable first host
             stack.callback(asyncio.create_task(hosts.send_heartbeats()).cancel)
-        yield hosts
+        try:
+            yield hosts
+        except asyncio.CancelledError:
+            await hosts.report_problem("its simulation was interrupted")
+            raise
+        except Exception as error:
+            await hosts.report_problem(
+                f"its simulation has failed: {error if isinstance(error, DpsplitError) else repr(error)}"
+            )
+            raise

@@ -23,8 +23,16 @@ from numpy.typing import NDArray
 
 from dpsplit.common.edge_compilation import copy_items
 from dpsplit.common.flat_objects import ArrayOf, FlatObject, declare_fields
+from dpsplit.counts.tracking.vector import prefetch_bytes
 from dpsplit.edge import batch_socket
-from dpsplit.edge.batch_cipher import NONCE_BYTES, create_context, decrypt_row, encrypt_row, free_context
+from dpsplit.edge.batch_cipher import (
+    CONTEXT_SPAN_BYTES,
+    NONCE_BYTES,
+    create_context,
+    decrypt_row,
+    encrypt_row,
+    free_context,
+)
 from dpsplit.edge.batch_socket import MAX_CALL_SIZE, MessageBuffers
 from dpsplit.edge.secure_socket import add_to_window
 from dpsplit.protocol.datagrams import (
@@ -128,6 +136,11 @@ class SharedChannel(FlatObject):
             free_context(self._context)
             self._context = 0
 
+    def prefetch_state(self) -> None:
+        prefetch_bytes(self._context, CONTEXT_SPAN_BYTES)
+        hold_keys: Any = self._hold_keys
+        prefetch_bytes(np.int64(hold_keys.ctypes.data), 2 * hold_keys.nbytes)  # `_holds_s` follows it
+
     def encrypt_request(self, row: Bytes, size: int, hold_s: float, scratch: Any) -> None:
         """A repeated request keeps the longer hold, since a reply may answer either."""
         key = _compute_hold_key(row)
@@ -168,6 +181,7 @@ class SharedSocket(FlatObject):
     """Construct it after the fork. Only compiled code may call the methods from `add_request` on."""
 
     _descriptor: int
+    _incoming_channels: Integers
     _scratch: Annotated[NDArray[np.int32], ArrayOf(np.int32)]
     _sorted_keys: Integers
     _sorted_channels: Integers  # addresses, as in the other arrays of channels
@@ -203,6 +217,7 @@ class SharedSocket(FlatObject):
         self._incoming_messages = incoming.messages
         self._incoming_headers = incoming.headers
         self._incoming_peers = _attach_peers(incoming)
+        self._incoming_channels = np.zeros(MAX_CALL_SIZE, np.int64)
         outgoing = MessageBuffers()
         self._outgoing_rows = outgoing.rows
         self._outgoing_messages = outgoing.messages
@@ -304,6 +319,7 @@ class SharedSocket(FlatObject):
         """Return the plaintext, which the caller must fill."""
         if self._unsent_count >= _MAX_UNSENT_COUNT:
             self.send_requests()
+        channel.prefetch_state()
         index = self._append_request(get_object_id(channel), size, due_at_s)
         return self._outgoing_rows[index, NONCE_BYTES : NONCE_BYTES + size]
 
@@ -337,21 +353,32 @@ class SharedSocket(FlatObject):
             max_count = min(MAX_CALL_SIZE, len(indexes) - self._end_position)
             count = batch_socket._receive_rows(self._incoming_headers, self._descriptor, 0, max_count)
             clock_offset_s = -time.time() + time.monotonic()  # in this order, a delay makes no arrival earlier
+            channel_ids = self._incoming_channels[:count]
             for index in range(count):
-                self._hold_reply(index, clock_offset_s)
+                channel_ids[index] = self._find_channel_id(index)
+                prefetch_bytes(channel_ids[index], 1)
+            for index in range(count):
+                if index + 1 < count and channel_ids[index + 1]:
+                    cast_channel(channel_ids[index + 1]).prefetch_state()
+                if channel_ids[index]:
+                    self._hold_reply(index, clock_offset_s)
             if count < max_count:
                 break
+
+    def _find_channel_id(self, incoming_index: int) -> int:
+        """Return 0 if the datagram belongs to no channel."""
+        envelope = _unpack_envelope(self._incoming_rows[incoming_index], _ENVELOPE_START)
+        key = self._incoming_peers[incoming_index, 0] & ~_FAMILY_BITS | envelope.session_id
+        key_index = self._sorted_keys.searchsorted(key)
+        is_known = key_index < len(self._sorted_keys) and self._sorted_keys[key_index] == key
+        return int(self._sorted_channels[key_index]) if is_known else 0
 
     def _hold_reply(self, incoming_index: int, clock_offset_s: float) -> None:
         row = self._incoming_rows[incoming_index]
         size = int(self._incoming_headers[incoming_index]["length"]) - _OVERHEAD_BYTES
-        envelope = _unpack_envelope(row, _ENVELOPE_START)
-        key = self._incoming_peers[incoming_index, 0] & ~_FAMILY_BITS | envelope.session_id
-        key_index = self._sorted_keys.searchsorted(key)
-        if size < 0 or key_index == len(self._sorted_keys) or self._sorted_keys[key_index] != key:
-            return
-        channel = cast_channel(self._sorted_channels[key_index])
-        if not channel.decrypt_reply(row, size, envelope.counter, self._scratch):
+        channel = cast_channel(self._incoming_channels[incoming_index])
+        counter = _unpack_envelope(row, _ENVELOPE_START).counter
+        if size < 0 or not channel.decrypt_reply(row, size, counter, self._scratch):
             return
         arrived_at_s = batch_socket.get_wall_time_s(self._incoming_messages[incoming_index]) + clock_offset_s
         time_s = arrived_at_s + channel.get_hold_s(row)
@@ -360,7 +387,7 @@ class SharedSocket(FlatObject):
         index = indexes[position]
         copy_items(self._reply_rows[index], row[NONCE_BYTES : NONCE_BYTES + size])
         self._reply_sizes[index] = size
-        self._reply_channels[index] = self._sorted_channels[key_index]
+        self._reply_channels[index] = get_object_id(channel)
         self._reply_times_s[index] = time_s
         while position and self._reply_times_s[indexes[position - 1]] > time_s:
             indexes[position] = indexes[position - 1]
@@ -373,6 +400,12 @@ class SharedSocket(FlatObject):
         if self._first_position == self._end_position:
             return math.inf
         return float(self._reply_times_s[self._reply_indexes[self._first_position]])
+
+    def get_next_channel_id(self) -> int:
+        """Return what `take_reply` would, or 0 if no reply is held."""
+        if self._first_position == self._end_position:
+            return 0
+        return int(self._reply_channels[self._reply_indexes[self._first_position]])
 
     def take_reply(self) -> tuple[int, Bytes]:
         """Return the channel's `id`, or 0 for a lost reply, and the plaintext, which lasts until `receive_replies`."""
