@@ -45,7 +45,7 @@ from dpsplit.tools.approval.approver import (
 )
 from dpsplit.tools.approval.inspection import Inspector, _CachedAppearance
 from dpsplit.tools.approval.signed_models import SIGNED_MODELS_FILE_NAME
-from dpsplit.tools.audit.appearances import render_appearance
+from dpsplit.tools.audit.appearances import SCENARIOS, render_appearance
 from dpsplit.tools.audit.copies import AuditTarget, detect_entries
 from dpsplit.tools.audit.galleries import render_faces
 from dpsplit.trust.approval_key import find_key_directory, format_public_key, load_approval_key
@@ -221,6 +221,20 @@ def test_cached_inputs_give_another_model_the_candidates_of_a_new_detector():
             dataclasses.replace(target, model=TRAINED), appearance, "camera", range(index, index + 1)
         )
         assert [rows.tolist() for rows in frames] == [rows.tolist() for rows in expected_frames]
+
+
+def test_small_network_is_measured_on_twice_the_appearances_of_each_scenario(inspector, monkeypatch):
+    scenarios = {}
+
+    def record_scenarios(graphs, model, appearances):
+        scenarios[model.network_names] = sorted(each.appearance.scenario for each in appearances)
+        return {}
+
+    monkeypatch.setattr("dpsplit.tools.approval.inspection.measure_separations", record_scenarios)
+    for name in PACKAGED.network_names:
+        inspector._measure_model(PACKAGED.select_network(name))
+    assert scenarios["large",] == sorted(3 * SCENARIOS)
+    assert scenarios["small",] == sorted(6 * SCENARIOS)
 
 
 def test_inspection_names_what_is_worse(inspector, monkeypatch):

@@ -1,6 +1,7 @@
 """The comparison of a candidate model with the reference, which is the last model that a person approved."""
 
 import functools
+import itertools
 import math
 import statistics
 from collections.abc import Collection, Iterator, Sequence
@@ -161,8 +162,9 @@ class Inspector:
         )
         label_count = sum(len(sequence.images) for sequence in dataset.sequences) if dataset else 1
         self._frame_step = math.ceil(label_count / _MAX_SCORED_FRAME_COUNT)
+        self._appearance_count = appearance_count
         self._appearances = collect_appearances(
-            video_paths, seed=0, appearance_count=appearance_count, duration_s=_APPEARANCE_DURATION_S
+            video_paths, seed=0, appearance_count=2 * appearance_count, duration_s=_APPEARANCE_DURATION_S
         )
         self._cached_appearances: list[_CachedAppearance] = []
         self._frames: list[_ScoredFrame] = []
@@ -261,8 +263,17 @@ class Inspector:
             for index, name in enumerate(model.class_names)
             if (value := compute_class_ap50(detections, labels, ignore_regions, index)) is not None
         }
-        separations = measure_separations(self._graphs, model, self._cached_appearances)
+        separations = measure_separations(self._graphs, model, self._select_appearances(model))
         return Measurement(ap50, sum(map(len, detections)) / len(detections), separations)
+
+    def _select_appearances(self, model: Model) -> list[_CachedAppearance]:
+        """The small network gets twice as many: its distances vary more, and it costs less (journal/approval.md)."""
+        if model.network_names == ("small",):
+            return self._cached_appearances
+        groups = itertools.groupby(
+            self._cached_appearances, lambda each: (each.appearance.scenario, each.appearance.subject)
+        )
+        return [each for _, group in groups for each in itertools.islice(group, self._appearance_count)]
 
     def _observe_frames(self, network: Network) -> list[_ScoredFrame]:
         """The network's inputs do not depend on its weights, so all models share them."""

@@ -70,7 +70,6 @@ _MAX_HELD_REPLY_S = 0.5  # a process has room for the replies of this time
 # At a low frame rate, wake-ups cost more than frames, so all processes share a coarse grid if no link has a delay.
 _SPARSE_BATCH_INTERVAL_S, _MAX_SPARSE_FRAME_RATE = 0.02, 500
 _MIN_HUGE_PAGE_DEVICE_COUNT = 100  # a huge page is a private copy of what the process may have shared
-_APPROVER_NICENESS = 12  # in a deployment it has a machine of its own, and delays no frame
 # The events that the runner follows, with the values that it needs of each.
 _FORWARDED_EVENTS = {
     "ready": (),
@@ -148,7 +147,6 @@ class SimulationProgram:
             self._trainer_pool.serve_jobs()
         if role is Role.OPERATOR:
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
-            os.nice(_APPROVER_NICENESS)
             runtime = Runtime(self._configuration, role, OPERATOR_NAME)
             await run_approver(runtime, self._layout.deployment_directory, notify)
             return
