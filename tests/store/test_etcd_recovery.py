@@ -39,6 +39,7 @@ from tests.support.faulty_members import (
     run_member_with_full_host_and_memory,
     run_member_with_little_space,
     run_member_with_slow_copy,
+    run_member_with_start_events,
     run_member_with_switchable_latency,
 )
 from tests.support.store import open_store
@@ -366,6 +367,23 @@ async def test_damaged_value_does_not_outlast_a_restart(deployment, members, sto
     assert await read_value(store, "accounts/0") == value
     assert b"disagrees with" in await read_value(store, ROLLBACK_KEY)
     assert list(members[0].directory.glob("replaced-*/etcd/member/snap/db"))
+
+
+async def test_restart_opens_each_disk_once(members, store):
+    for member in members:
+        member.snapshot_count = 10
+    await start_members(members)
+    async with CounterLoad(store, counter_count=1) as load:
+        while any(len(list(member.directory.glob("etcd/member/snap/*.snap"))) < 3 for member in members):
+            await load.wait_for_progress()
+        await kill_members(members)
+        for member in members:
+            member.run_member = run_member_with_start_events
+        await start_members(members)
+        await load.wait_for_progress()
+    for member in members:
+        events = member.get_events()
+        assert events.count("etcd_started") == events.count("disk_inspected") + events.count("learner_started")
 
 
 async def restart_beside_faulty_member(members, run_member):

@@ -113,7 +113,16 @@ async def compare_disks(positions, damaged_revisions, compacted_revision=0):
             return None
         return name.encode() if revision >= damaged_revisions.get(name, revision + 1) else b"intact"
 
-    damaged_name = await find_damaged_name(reports, plan_restart(reports), compute_digest)
+    async def compute_distinct_checksum(name, revision):
+        return name.encode()
+
+    async def compute_empty_checksum(name, revision):
+        return b""
+
+    [damaged_name] = {
+        await find_damaged_name(reports, plan_restart(reports), compute_checksum, compute_digest)
+        for compute_checksum in (compute_digest, compute_distinct_checksum, compute_empty_checksum)
+    }
     return plan_restart(reports, damaged_name=damaged_name)
 
 

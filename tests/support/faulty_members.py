@@ -8,6 +8,7 @@ from unittest import mock
 
 from dpsplit.store.etcd import inspection, process, supervisor
 from dpsplit.store.etcd.directory import MemberDirectory
+from dpsplit.store.etcd.member import LocalMember
 from tests.support.store_cluster import MemberProcess
 
 
@@ -50,7 +51,7 @@ def run_member_with_full_host_and_memory(*arguments):
 
 
 def run_member_with_slow_copy(*arguments):
-    """`cp` takes 6 s, and the timeouts for an empty store are 5 s."""
+    """The member inspects a copy. `cp` takes 6 s, and the timeouts for an empty store are 5 s."""
     build_child_command = process.build_child_command
 
     def build_slow_command(*command):
@@ -60,8 +61,21 @@ def run_member_with_slow_copy(*arguments):
     with (
         mock.patch.multiple(process, build_child_command=build_slow_command, _PROGRAM_TIMEOUT_S=5),
         mock.patch.object(supervisor, "START_TIMEOUT_S", 5),
+        mock.patch.object(LocalMember, "_open_own_disk", return_value=None),
     ):
         MemberProcess.run_member(*arguments)
+
+
+def run_member_with_start_events(configuration, name, connection, *arguments):
+    """Each start of etcd is reported as the event `etcd_started`."""
+    initialize = process.EtcdProcess.__init__
+
+    def report_start(*arguments):
+        connection.send("etcd_started")
+        initialize(*arguments)
+
+    with mock.patch.object(process.EtcdProcess, "__init__", report_start):
+        MemberProcess.run_member(configuration, name, connection, *arguments)
 
 
 def run_member_with_switchable_latency(*arguments):

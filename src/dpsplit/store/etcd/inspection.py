@@ -1,4 +1,8 @@
-"""Reads the position and content of a stopped member's disk, by running `etcd --force-new-cluster` on a copy of it."""
+"""Reads the position and content of a stopped member's disk, by running `etcd --force-new-cluster` on it.
+
+That changes no position, and every later use of a disk has that option too. So etcd opens the disk itself, and stays
+open for the comparison and to become the first voter. It opens a copy if it might fill the disk or upgrade its format.
+"""
 
 import asyncio
 import contextlib
@@ -11,6 +15,8 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import IO, Any
+
+from aetcd import rpc
 
 from dpsplit.common.errors import UnavailableError
 from dpsplit.common.files import lock_directory
@@ -29,11 +35,10 @@ _POLL_INTERVAL_S = 0.02
 _MAX_REQUESTS_PER_POLL = 8
 _EMPTY_REVISION = 1
 # Without peer credentials or a peer port, the copy reaches no other member.
-_COPY_OPTIONS: Options = {
-    "force-new-cluster": "true",
-    "listen-peer-urls": f"unix://{PEER_SOCKET_NAME}",
-    "auto-compaction-retention": 0,
-}
+_COPY_OPTIONS: Options = {"force-new-cluster": "true", "listen-peer-urls": f"unix://{PEER_SOCKET_NAME}"}
+# The proxy of the peer port does not know this socket, so no other member reaches an open disk.
+_HIDDEN_SOCKET_NAME = "hidden-peer:0"
+_MIN_SNAPSHOT_COUNT = 3  # etcd ignores a snapshot file until its log names it, so the latest ones may not count
 _MEMORY_DIRECTORY = Path("/dev/shm")
 # etcd's answer on a learner's disk. No write is acknowledged on account of such a disk.
 _LEARNER_MESSAGE = b"removed all voters"
@@ -41,6 +46,37 @@ _CAUSE_PATTERN = re.compile(rb'^panic: .*|(?<="level":"fatal",).*', re.MULTILINE
 
 
 InspectData = Callable[[Path], Awaitable[DiskContent | None]]
+
+
+class OpenDisk:
+    """An etcd that runs on the member's own disk, as a cluster of one that serves nobody."""
+
+    def __init__(self, directory: MemberDirectory, lock_descriptor: int, peer_options: Options) -> None:
+        self._directory = directory
+        self.has_started_from_snapshot = has_snapshots(directory)
+        options = peer_options | _COPY_OPTIONS | {"listen-peer-urls": f"unix://{_HIDDEN_SOCKET_NAME}"}
+        self.process = EtcdProcess(directory.etcd_path, lock_descriptor, options)
+
+    async def read_content(self) -> DiskContent | None:
+        """Afterwards this etcd calls no other member. `--force-new-cluster` can leave a learner, so that is removed."""
+        content = await _read_content(self.process)
+        for member in await self.process.list_members():
+            if member.is_learner:
+                await self.process.send_request(rpc.MemberRemoveRequest(ID=member.member_id))
+        return content
+
+    async def compute_checksum(self, revision: int) -> bytes:
+        """Return etcd's CRC-32C of every entry at `revision`, and of the history since its latest compaction."""
+        timeout_s = START_TIMEOUT_S + self.process.read_timeout_s
+        response = await self.process.send_request(rpc.HashKVRequest(revision=revision), timeout_s)
+        return encode_message((response.compact_revision, response.hash))
+
+    def accept_peers(self) -> None:
+        (self._directory.path / _HIDDEN_SOCKET_NAME).rename(self._directory.path / PEER_SOCKET_NAME)
+
+
+def has_snapshots(directory: MemberDirectory) -> bool:
+    return len(list((directory.etcd_path / "member" / "snap").glob("*.snap"))) >= _MIN_SNAPSHOT_COUNT
 
 
 async def inspect_disk(
@@ -78,22 +114,27 @@ async def select_recent_data(directory: MemberDirectory, inspect_data: InspectDa
     return content
 
 
-async def compute_disk_digest(
-    directory: MemberDirectory, lock_descriptor: int, revision: int, *, is_writable: bool
-) -> bytes:
-    """Return a digest of every entry at `revision`. Raise UnavailableError if the disk has compacted that revision."""
-    digest, after_key = hashlib.sha256(), ""
+@contextlib.asynccontextmanager
+async def open_disk_copy(
+    directory: MemberDirectory, lock_descriptor: int, *, is_writable: bool
+) -> AsyncIterator[EtcdProcess]:
     with _open_copy_directory(directory, lock_descriptor, is_writable=is_writable) as target:
         async with _run_copy(directory.etcd_path, *target) as (process, _):
             await wait_for_position(process)
-            backend = EtcdBackend(lambda: process)
-            with contextlib.suppress(UnicodeDecodeError):  # a damaged key ends the digest early, so that it differs
-                while True:
-                    page = await backend.scan_page("", after_key, revision)
-                    for after_key, entry in page.entries.items():
-                        digest.update(encode_message((after_key, entry.revision, entry.value)))
-                    if page.is_last:
-                        break
+            yield process
+
+
+async def compute_digest(process: EtcdProcess, revision: int) -> bytes:
+    """Return a digest of every entry at `revision`. Raise UnavailableError if the disk has compacted that revision."""
+    digest, after_key = hashlib.sha256(), ""
+    backend = EtcdBackend(lambda: process)
+    with contextlib.suppress(UnicodeDecodeError):  # a damaged key ends the digest early, so that it differs
+        while True:
+            page = await backend.scan_page("", after_key, revision)
+            for after_key, entry in page.entries.items():
+                digest.update(encode_message((after_key, entry.revision, entry.value)))
+            if page.is_last:
+                break
     return digest.digest()
 
 
@@ -129,6 +170,12 @@ async def wait_for_position(process: EtcdProcess) -> Position:
 async def read_epoch_starts(process: EtcdProcess) -> tuple[EpochStart, ...]:
     items = (await read_through_log(process, [EPOCH_HISTORY_KEY])).responses[0].response_range.kvs
     return decode_record(repr(EPOCH_HISTORY_KEY), items[0].value, tuple[EpochStart, ...]) if items else ()
+
+
+async def _read_content(process: EtcdProcess) -> DiskContent | None:
+    position = await wait_for_position(process)
+    # No learner can join a cluster that was forced from an empty log.
+    return DiskContent(position, await _read_lineage(process)) if position.revision > _EMPTY_REVISION else None
 
 
 async def _read_lineage(process: EtcdProcess) -> Lineage:
@@ -181,9 +228,7 @@ async def _run_copy(
 async def _inspect_data(path: Path, copy_directory: Path, lock_descriptor: int) -> DiskContent | None:
     async with _run_copy(path, copy_directory, lock_descriptor) as (process, log_file):
         try:
-            position = await wait_for_position(process)
-            # No learner can join a cluster that was forced from an empty log.
-            return DiskContent(position, await _read_lineage(process)) if position.revision > _EMPTY_REVISION else None
+            return await _read_content(process)
         except UnavailableError as error:
             log_file.seek(0)
             if _LEARNER_MESSAGE in (log := log_file.read(2**20)):

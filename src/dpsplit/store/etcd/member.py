@@ -25,9 +25,12 @@ from dpsplit.store.etcd.directory import MemberDirectory, MemberState, compute_r
 from dpsplit.store.etcd.disk_copy import download_disk, read_disk_part
 from dpsplit.store.etcd.inspection import (
     START_TIMEOUT_S,
-    compute_disk_digest,
+    OpenDisk,
+    compute_digest,
+    has_snapshots,
     inspect_disk,
     inspect_remote_disk,
+    open_disk_copy,
     read_epoch_starts,
     select_recent_data,
     wait_for_position,
@@ -51,7 +54,6 @@ _DISK_PART_TIMEOUT_S = 60.0
 _ADMISSION_PERIOD_S = 2.0
 _REVOKED_VOTER_TIMEOUT_S = 15.0  # for a learner to become the second valid voter
 _MAX_EPOCH_START_COUNT = 1024
-_MIN_SNAPSHOT_COUNT = 3  # etcd ignores a snapshot file until its log names it, so the latest ones may not count
 
 _logger = logging.getLogger(__name__)
 
@@ -72,6 +74,7 @@ class LocalMember:
         self._transition_lock = asyncio.Lock()
         self._membership_lock = asyncio.Lock()
         self._process: EtcdProcess | None = None
+        self._open_disk: OpenDisk | None = None  # from an inspection until the next change of this stopped member
         self.learner_id: int | None = None  # from this member's admission until it is known to be promoted
         self._is_serving = False
         self._admission_ends_at_s = 0.0
@@ -152,7 +155,8 @@ class LocalMember:
             await self.stop_process()
             self._runtime.emit_event(events.MemberStopped())
             read_timeout_s = compute_read_timeout_s(self._directory.etcd_path, self._directory.kept_path)
-            return messages.StopResponse(self.run_id, self._directory.read_state().epoch, read_timeout_s)
+            epoch = self._directory.read_state().epoch
+            return messages.StopResponse(self.run_id, epoch, read_timeout_s, self.etcd_version)
 
     async def inspect_member(self, caller: Identity, request: messages.InspectRequest) -> messages.DiskReport:
         async with self._lock_stopped_member(request.run_id):
@@ -161,8 +165,11 @@ class LocalMember:
             self._epoch = request.epoch
             is_writable = await self._try_write_state(state)
             has_ample_space = is_writable and self._directory.has_space_for_copy(self._directory.path)
+            # A cluster of one takes its member's minor version, after which no older etcd can use that disk.
+            keeps_format = self.etcd_version[:2] == state.etcd_version[:2] == request.min_etcd_version[:2]
             try:
-                content = await self._inspect_disk(is_writable=is_writable, has_ample_space=has_ample_space)
+                content = await self._open_own_disk() if has_ample_space and keeps_format else None
+                content = content or await self._inspect_disk(is_writable=is_writable, has_ample_space=has_ample_space)
             except (UnavailableError, OSError) as error:
                 self._exit_message = f"; {error}"  # `dpsplit status` shows it
                 raise UnavailableError(f"{self._runtime.name}: {error}") from error
@@ -178,10 +185,16 @@ class LocalMember:
             return await inspect_remote_disk(self._directory, self._lock_descriptor, fetch_part)
 
     async def compute_disk_digest(self, caller: Identity, request: messages.DiskDigestRequest) -> bytes:
-        async with self._lock_stopped_member(request.run_id):
-            return await compute_disk_digest(
-                self._directory, self._lock_descriptor, request.revision, is_writable=request.is_writable
-            )
+        async with self._lock_stopped_member(request.run_id, keeps_disk_open=True):
+            if self._open_disk:
+                return await compute_digest(self._open_disk.process, request.revision)
+            async with open_disk_copy(self._directory, self._lock_descriptor, is_writable=request.is_writable) as copy:
+                return await compute_digest(copy, request.revision)
+
+    async def compute_disk_checksum(self, caller: Identity, request: messages.DiskDigestRequest) -> bytes:
+        """Return no bytes unless the disk is open."""
+        async with self._lock_stopped_member(request.run_id, keeps_disk_open=True):
+            return await self._open_disk.compute_checksum(request.revision) if self._open_disk else b""
 
     async def check_disk(self) -> None:
         """Raise unless the disk is writable. A member that cannot start must not take the only learner's slot."""
@@ -219,15 +232,8 @@ class LocalMember:
 
     async def start_voter(self, caller: Identity, request: messages.StartRequest) -> Empty:
         """Start a cluster of this member alone. It serves once another member has become a voter."""
-        async with self._lock_stopped_member(request.run_id):
-            options = await asyncio.to_thread(build_peer_options, self._runtime, {self._runtime.name: self.peer_url})
-            if request.position:
-                options["force-new-cluster"] = "true"
-                await self._create_snapshots(options)
-            else:
-                await asyncio.to_thread(self._directory.discard_etcd_data)
-                options["initial-cluster-token"] = secrets.token_hex(8)
-            process = self._create_process(options)
+        async with self._lock_stopped_member(request.run_id, keeps_disk_open=True):
+            process = await self._create_voter_process(is_empty=not request.position)
             try:
                 position = await wait_for_position(process)
                 if request.position and position != request.position:
@@ -356,6 +362,46 @@ class LocalMember:
         self.run_id, self.learner_id, self._is_serving = secrets.randbits(63), None, False
         if process is not None:
             await process.stop()
+        await self._close_disk()
+
+    async def _open_own_disk(self) -> messages.DiskContent | None:
+        """Return None unless the disk has served and etcd can read it. The inspection of a copy finds the cause."""
+        directory = self._directory
+        has_log = (directory.etcd_path / "member" / "wal").exists()
+        if directory.read_state().phase != "voter" or directory.kept_path.exists() or not has_log:
+            return None
+        self._open_disk = OpenDisk(directory, self._lock_descriptor, await self._build_voter_options())
+        with contextlib.suppress(UnavailableError):
+            if content := await self._open_disk.read_content():
+                return content
+        await self._close_disk()
+        return None
+
+    async def _close_disk(self) -> None:
+        open_disk = self._open_disk
+        self._open_disk = None
+        if open_disk:
+            await open_disk.process.stop()
+
+    async def _build_voter_options(self) -> Options:
+        return await asyncio.to_thread(build_peer_options, self._runtime, {self._runtime.name: self.peer_url})
+
+    async def _create_voter_process(self, *, is_empty: bool) -> EtcdProcess:
+        open_disk = self._open_disk
+        if open_disk and open_disk.has_started_from_snapshot and not is_empty:
+            open_disk.accept_peers()
+            self._open_disk = None
+            self.run_id = secrets.randbits(63)
+            return open_disk.process
+        await self._close_disk()
+        options = await self._build_voter_options()
+        if is_empty:
+            await asyncio.to_thread(self._directory.discard_etcd_data)
+            options["initial-cluster-token"] = secrets.token_hex(8)
+        else:
+            options["force-new-cluster"] = "true"
+            await self._create_snapshots(options)
+        return self._create_process(options)
 
     async def _inspect_disk(self, *, is_writable: bool, has_ample_space: bool) -> messages.DiskContent | None:
         try:
@@ -422,17 +468,12 @@ class LocalMember:
         A killed etcd may have applied a write whose commit its log lacks. `--force-new-cluster` drops that entry from
         the log only, so a learner that replayed the whole log would number every later revision differently.
         """
-        snapshot_path = self._directory.etcd_path / "member" / "snap"
-
-        def has_snapshots() -> bool:
-            return len(list(snapshot_path.glob("*.snap"))) >= _MIN_SNAPSHOT_COUNT
-
-        if has_snapshots():
+        if has_snapshots(self._directory):
             return
         process = EtcdProcess(self._directory.etcd_path, self._lock_descriptor, options | {"snapshot-count": 1})
         try:
             await wait_for_position(process)
-            while not has_snapshots():
+            while not has_snapshots(self._directory):
                 await read_through_log(process, [])
         finally:
             await process.stop()
@@ -452,8 +493,10 @@ class LocalMember:
         return self._process
 
     @contextlib.asynccontextmanager
-    async def _lock_stopped_member(self, run_id: int) -> AsyncIterator[None]:
+    async def _lock_stopped_member(self, run_id: int, *, keeps_disk_open: bool = False) -> AsyncIterator[None]:
         async with self._transition_lock:
             if self._process is not None or run_id != self.run_id:
                 raise ConflictError(f"the etcd member {self._runtime.name} changed state since the request was made")
+            if not keeps_disk_open:
+                await self._close_disk()
             yield

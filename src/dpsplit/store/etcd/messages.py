@@ -73,6 +73,7 @@ class StopResponse(Struct, frozen=True):
     run_id: int
     epoch: int
     read_timeout_s: float = 0  # grows with the size of the member's data
+    etcd_version: Version = ()
 
 
 class InspectRequest(Struct, frozen=True):
@@ -80,6 +81,7 @@ class InspectRequest(Struct, frozen=True):
 
     run_id: int
     epoch: int
+    min_etcd_version: Version = ()  # of all members
 
 
 class Lineage(Struct, frozen=True):
@@ -183,6 +185,7 @@ PING_MEMBER = Method("ping_member", Empty, Empty, [Role.STORE])
 SET_DISK_ASIDE = Method("set_disk_aside", int, Empty, [Role.STORE])  # takes the run identifier
 COMPUTE_DIGEST = Method("compute_digest", DigestRequest, bytes, [Role.STORE])
 COMPUTE_DISK_DIGEST = Method("compute_disk_digest", DiskDigestRequest, bytes, [Role.STORE])
+COMPUTE_DISK_CHECKSUM = Method("compute_disk_checksum", DiskDigestRequest, bytes, [Role.STORE])
 # Takes the run identifier of the caller, which has no space for a copy of its own disk.
 INSPECT_CALLER_DISK: Method[int, DiskContent | None] = Method(
     "inspect_caller_disk", int, cast(Any, DiskContent | None), [Role.STORE]

@@ -44,8 +44,7 @@ _FIXED_OPTIONS: Options = {
     "strict-reconfig-check": "false",
     "snapshot-count": 5000,
     "max-wals": 2,
-    "auto-compaction-mode": "periodic",
-    "auto-compaction-retention": "60s",  # also the longest duration of a scan
+    "auto-compaction-retention": 0,  # see space.py
     "quota-backend-bytes": -1,  # see space.py
     "max-txn-ops": MAX_BATCH_ITEM_COUNT + MAX_TRANSACTION_KEY_COUNT + 1,  # a batch may add one put
     "max-request-bytes": 10**7,  # etcd 3.4 cannot read back a log record of 10 MiB

@@ -14,6 +14,9 @@ from typing import NamedTuple
 from dpsplit.common.errors import InvalidInputError, UnavailableError
 from dpsplit.store.etcd.messages import DiskContent, DiskReport
 
+# Takes a member's name and a revision. Returns None if the disk cannot show that revision.
+HashDisk = Callable[[str, int], Awaitable[bytes | None]]
+
 
 class RestartPlan(NamedTuple):
     source_name: str  # whose disk is the most recent
@@ -59,12 +62,12 @@ def plan_restart(reports: Mapping[str, DiskReport], blocked_name: str = "", dama
 
 
 async def find_damaged_name(
-    reports: Mapping[str, DiskReport], plan: RestartPlan, compute_digest: Callable[[str, int], Awaitable[bytes | None]]
+    reports: Mapping[str, DiskReport], plan: RestartPlan, compute_checksum: HashDisk, compute_digest: HashDisk
 ) -> str:
     """Compare the source with the next most recent disk. If they differ, return the one that the third outvotes.
 
-    `compute_digest(name, revision)` returns None if the disk cannot show that revision. Revisions are comparable only
-    within an epoch. The second disk's revision covers every acknowledged write.
+    Revisions are comparable only within an epoch. The second disk's revision covers every acknowledged write. Equal
+    checksums show equal disks. Intact disks can have different ones, so only the slower digests show a difference.
     """
     source_position = reports[plan.source_name].position
     revisions = {
@@ -75,6 +78,9 @@ async def find_damaged_name(
     }
     names = sorted(revisions, key=lambda name: (name != plan.source_name, -revisions[name]))
     if len(names) < 2:
+        return ""
+    checksums = await asyncio.gather(*(compute_checksum(name, revisions[names[1]]) for name in names[:2]))
+    if checksums[0] and checksums[0] == checksums[1]:
         return ""
     digests = await asyncio.gather(*(compute_digest(name, revisions[names[1]]) for name in names[:2]))
     if None in digests or digests[0] == digests[1]:

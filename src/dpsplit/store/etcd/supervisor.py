@@ -6,6 +6,7 @@ cluster from the most recent disk, which the others join as learners. journal/un
 """
 
 import asyncio
+import functools
 import logging
 import time
 from collections.abc import Collection, Mapping, Sequence
@@ -14,6 +15,7 @@ from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError
 from dpsplit.common.events import Ready
 from dpsplit.common.tasks import run_concurrently
 from dpsplit.configuration.endpoints import StoreEndpoint
+from dpsplit.protocol.method import Method
 from dpsplit.store.etcd import messages
 from dpsplit.store.etcd.agreement import AgreementChecker
 from dpsplit.store.etcd.archive import Archive
@@ -26,7 +28,7 @@ from dpsplit.store.etcd.messages import MemberStatus, collect_statuses, list_vot
 from dpsplit.store.etcd.peer_guard import PeerGuard
 from dpsplit.store.etcd.restart_plan import find_damaged_name, plan_restart
 from dpsplit.store.etcd.slow_leader import answer_ping, watch_disk_latency, watch_link_latency
-from dpsplit.store.etcd.space import clear_space_alarms
+from dpsplit.store.etcd.space import clear_space_alarms, compact_history
 from dpsplit.store.etcd.versions import check_data_version
 from dpsplit.store.interface import Transaction
 from dpsplit.store.service import StoreService
@@ -70,6 +72,7 @@ async def run_supervisor(runtime: Runtime) -> None:
             messages.SET_DISK_ASIDE: member.set_disk_aside,
             messages.COMPUTE_DIGEST: agreement.compute_digest,
             messages.COMPUTE_DISK_DIGEST: member.compute_disk_digest,
+            messages.COMPUTE_DISK_CHECKSUM: member.compute_disk_checksum,
             messages.READ_DISK: member.read_disk,
             messages.COPY_DISK: member.copy_disk,
             messages.COMPACT_MEMBER: member.compact_member,
@@ -89,6 +92,7 @@ async def run_supervisor(runtime: Runtime) -> None:
                     service.write_heartbeats(),
                     archiving_backend.sweep_archive(),
                     agreement.compare_members(),
+                    compact_history(member.get_serving_process),
                     watch_disk_latency(runtime, member),
                     watch_link_latency(runtime, member),
                     guard.remove_revoked_members(),
@@ -272,25 +276,34 @@ class _Supervisor:
         }
         epoch = 1 + max(stop.epoch for stop in stops.values())
         timeout_s = START_TIMEOUT_S + max(stop.read_timeout_s for stop in stops.values())
+        min_etcd_version = min(stop.etcd_version for stop in stops.values())
 
         async def inspect_member(endpoint: StoreEndpoint) -> messages.DiskReport:
-            request = messages.InspectRequest(stops[endpoint.name].run_id, epoch)
+            request = messages.InspectRequest(stops[endpoint.name].run_id, epoch, min_etcd_version)
             return await call_method(endpoint, messages.INSPECT_MEMBER, request, timeout_s=timeout_s)
 
         reports = dict(zip(stops, await asyncio.gather(*map(inspect_member, self._endpoints)), strict=True))
 
-        async def compute_digest(name: str, revision: int) -> bytes | None:
+        async def hash_disk(
+            method: Method[messages.DiskDigestRequest, bytes], name: str, revision: int
+        ) -> bytes | None:
             endpoint = next(endpoint for endpoint in self._endpoints if endpoint.name == name)
             request = messages.DiskDigestRequest(stops[name].run_id, revision, reports[name].is_writable)
             try:
-                return await call_method(endpoint, messages.COMPUTE_DISK_DIGEST, request, timeout_s=timeout_s)
+                return await call_method(endpoint, method, request, timeout_s=timeout_s)
             except ConflictError:  # its supervisor has restarted
                 raise
             except DpsplitError as error:  # the revision is compacted
-                _logger.warning("the disk of %s is not compared at revision %d: %s", name, revision, error)
+                _logger.warning("%s has failed for %s at revision %d: %s", method.name, name, revision, error)
                 return None
 
-        if damaged_name := await find_damaged_name(reports, plan_restart(reports, blocked_name), compute_digest):
+        damaged_name = await find_damaged_name(
+            reports,
+            plan_restart(reports, blocked_name),
+            functools.partial(hash_disk, messages.COMPUTE_DISK_CHECKSUM),
+            functools.partial(hash_disk, messages.COMPUTE_DISK_DIGEST),
+        )
+        if damaged_name:
             self._disagreement = f"the disk of the etcd member {damaged_name} disagrees with the other two"
             _logger.error("%s", self._disagreement)
         source_name, name, foreign_names = plan_restart(reports, blocked_name, damaged_name)
