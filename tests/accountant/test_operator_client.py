@@ -1,3 +1,4 @@
+import asyncio
 import contextlib
 import hashlib
 
@@ -5,11 +6,13 @@ import pytest
 from msgspec.structs import replace
 
 from dpsplit.administration.operator_client import Enrollment
-from dpsplit.common.errors import InvalidInputError, PermissionDeniedError
+from dpsplit.common.errors import InvalidInputError, NoSpareCapacityError, PermissionDeniedError
 from dpsplit.protocol.identity import Role
+from dpsplit.store import service
 from dpsplit.store.interface import Transaction
 from dpsplit.transport.network import Network
 from tests.support.accountant import SMALL_PLAN, open_operator
+from tests.support.deployment import wait_until
 from tests.support.store import open_store
 
 
@@ -51,6 +54,31 @@ async def test_bulk_changes_are_complete_and_logged_once_despite_lost_commits(de
         ("stop_offloading", 0),
     ]
     assert (actions[1].reason, actions[1].changes["car-7"]["feature_epsilon"]) == ("depot", "1")
+
+
+class RefusalCountingNetwork(Network):
+    refusal_count = 0
+
+    async def exchange(self, endpoint, method_name, request, send):
+        try:
+            return await send()
+        except NoSpareCapacityError:
+            self.refusal_count += 1
+            raise
+
+
+async def test_enrolment_waits_for_a_busy_store_that_still_takes_small_changes(deployment, operator, monkeypatch):
+    enrollments = build_enrollments(100)
+    network = RefusalCountingNetwork()
+    monkeypatch.setattr(service, "_MAX_BULK_CALL_COUNT", 0)
+    async with open_operator(deployment, network=network) as client:
+        task = asyncio.create_task(client.enroll_devices(enrollments))
+        await wait_until(lambda: network.refusal_count >= 3)
+        await operator.set_offloading_stopped(True)
+        assert not task.done()
+        monkeypatch.setattr(service, "_MAX_BULK_CALL_COUNT", 1)
+        assert await task == list(enrollments)
+    assert len(await operator.read_accounts(enrollments)) == len(enrollments)
 
 
 async def test_one_refused_device_leaves_every_account_and_the_log_unchanged(operator):

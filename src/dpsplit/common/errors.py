@@ -58,7 +58,7 @@ class UnavailableError(DpsplitError):
 
 
 class NoSpareCapacityError(DpsplitError):
-    """A full or unhealthy edge has refused an optional session."""
+    """A full or unhealthy edge has refused an optional session, or a busy store member a bulk call."""
 
     code = "NO_SPARE_CAPACITY"
     http_status = 503

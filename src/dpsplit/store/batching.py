@@ -9,7 +9,7 @@ from typing import Generic, TypeVar
 
 from dpsplit.common.errors import UnavailableError
 
-_DEFAULT_MAX_WAIT_S = 3.0
+DEFAULT_MAX_WAIT_S = 3.0
 _MAX_BURST_BATCH_COUNT = 32
 
 ItemT = TypeVar("ItemT")
@@ -30,7 +30,7 @@ class Batcher(Generic[ItemT, ResultT]):
         *,
         max_item_count: int | None = None,
         max_running_count: int,
-        max_wait_s: float = _DEFAULT_MAX_WAIT_S,
+        max_wait_s: float = DEFAULT_MAX_WAIT_S,
         min_interval_s: float = 0.0,
     ) -> None:
         self._run_batch = run_batch

@@ -1,6 +1,7 @@
 """The store client of a role."""
 
 import functools
+import math
 from collections.abc import AsyncIterator, Callable, Iterable
 from typing import Any, Self
 
@@ -15,7 +16,7 @@ from dpsplit.store.backend import (
     TARGET_BATCH_BYTES,
     Backend,
 )
-from dpsplit.store.batching import Batcher
+from dpsplit.store.batching import DEFAULT_MAX_WAIT_S, Batcher
 from dpsplit.store.etcd.messages import collect_statuses
 from dpsplit.store.interface import Entry, Transaction
 from dpsplit.store.remote_backend import RemoteBackend
@@ -34,6 +35,8 @@ class StoreClient:
             Batcher,
             max_item_count=MAX_BATCH_ITEM_COUNT,
             max_running_count=_MAX_RUNNING_BATCH_COUNT,
+            # A command's batches wait while other commands fill the store, and so do the items behind them.
+            max_wait_s=math.inf if role is Role.OPERATOR else DEFAULT_MAX_WAIT_S,
             min_interval_s=min_batch_interval_s,
         )
         self._get_batcher: Batcher[str, Entry | None] = build_batcher(backend.get_entries)

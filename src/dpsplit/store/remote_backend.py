@@ -8,7 +8,7 @@ from typing import Annotated, NamedTuple
 
 from msgspec import Meta
 
-from dpsplit.common.errors import DpsplitError, UnavailableError
+from dpsplit.common.errors import DpsplitError, NoSpareCapacityError, UnavailableError
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.protocol.method import Method, RequestT, ResponseT
@@ -16,7 +16,7 @@ from dpsplit.protocol.partitions import Partition
 from dpsplit.store.access import MAX_KEY_BYTES
 from dpsplit.store.backend import MAX_BATCH_ITEM_COUNT, NO_SNAPSHOT, TARGET_BATCH_BYTES, Page
 from dpsplit.store.interface import MAX_TRANSACTION_KEY_COUNT, MAX_VALUE_BYTES, Entry, Transaction
-from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S
+from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S, generate_backoff_delays
 from dpsplit.transport.runtime import Runtime
 
 _CLIENT_ROLES = (Role.ACCOUNTANT, Role.COORDINATOR, Role.FEED, Role.OPERATOR)
@@ -147,6 +147,15 @@ class RemoteBackend:
             await asyncio.sleep(_RETRY_DELAY_S)
 
     async def _call_member(self, method: Method[RequestT, ResponseT], request: RequestT, size_bytes: int) -> ResponseT:
+        """Wait, without a time limit, while other commands fill the member. A refused call has had no effect."""
+        delays_s = generate_backoff_delays(first_delay_s=_RETRY_DELAY_S)
+        while True:
+            try:
+                return await self._send_request(method, request, size_bytes)
+            except NoSpareCapacityError:
+                await asyncio.sleep(next(delays_s))
+
+    async def _send_request(self, method: Method[RequestT, ResponseT], request: RequestT, size_bytes: int) -> ResponseT:
         self._index %= len(self._endpoints)
         index, timeout_s = self._index, DEFAULT_TIMEOUT_S
         if self._is_replicated:

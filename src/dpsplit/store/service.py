@@ -5,9 +5,9 @@ import collections
 import contextlib
 import logging
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 
-from dpsplit.common.errors import CallerRefusedError, DpsplitError, UnavailableError
+from dpsplit.common.errors import CallerRefusedError, DpsplitError, NoSpareCapacityError, UnavailableError
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.fleet_statement import GET_STATEMENT, StatementRequest, StatementResponse
 from dpsplit.protocol.identity import Identity, Role
@@ -27,6 +27,9 @@ from dpsplit.transport.statement_relay import serve_statement
 
 STATE_LIFETIME_S = 1.0  # for which a member may still serve after another has closed the store
 _HEARTBEAT_INTERVAL_S = 5.0
+# An operator's call with more keys is a bulk call. A smaller one, such as a stop of offloading, is never refused.
+_MAX_SMALL_CALL_KEY_COUNT = 16
+_MAX_BULK_CALL_COUNT = 4  # as many reads, or commits, as one command runs at a time
 
 _logger = logging.getLogger(__name__)
 
@@ -47,6 +50,7 @@ class StoreService:
         self.space_problem = ""  # while it is set, only operators add values
         self._state_expires_at_s = 0.0
         self._state_change_count = 0
+        self._bulk_call_count = 0
         # Every feed service reads its cameras' setups at its start. Those that start together share one scan.
         self._partition_batcher = Batcher(
             self._scan_partitions, max_running_count=1, max_wait_s=remote_backend.PARTITION_SCAN_TIMEOUT_S
@@ -172,13 +176,30 @@ class StoreService:
         if was_serving and restore_version != self._restore_version:
             raise UnavailableError("the store was reconciled during the read")
 
+    @contextlib.contextmanager
+    def _limit_bulk_calls(self, caller: Identity, key_count: int) -> Iterator[None]:
+        """Concurrent commands wait at their callers. A queue here would delay the accountants past their timeout."""
+        is_bulk = caller.role is Role.OPERATOR and key_count > _MAX_SMALL_CALL_KEY_COUNT
+        if is_bulk and self._bulk_call_count >= _MAX_BULK_CALL_COUNT:
+            raise NoSpareCapacityError(f"{self._runtime.name} runs {_MAX_BULK_CALL_COUNT} bulk calls of operators")
+        self._bulk_call_count += is_bulk
+        try:
+            yield
+        finally:
+            self._bulk_call_count -= is_bulk
+
     async def _get_entries(self, caller: Identity, keys: list[str]) -> Sequence[Entry | None]:
-        for key in keys:
-            access.check_key(caller.role, key)
-        async with self._guard_read(caller):
-            return await self._backend.get_entries(keys)
+        with self._limit_bulk_calls(caller, len(keys)):
+            for key in keys:
+                access.check_key(caller.role, key)
+            async with self._guard_read(caller):
+                return await self._backend.get_entries(keys)
 
     async def _commit_transactions(self, caller: Identity, transactions: list[Transaction]) -> Sequence[int | None]:
+        with self._limit_bulk_calls(caller, sum(len(item.puts) + len(item.deletes) for item in transactions)):
+            return await self._commit_admitted(caller, transactions)
+
+    async def _commit_admitted(self, caller: Identity, transactions: list[Transaction]) -> Sequence[int | None]:
         for transaction in transactions:
             access.check_transaction(caller.role, transaction)
         await self._check_caller(caller)

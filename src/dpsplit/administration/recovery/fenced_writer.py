@@ -28,7 +28,6 @@ class FencedWriter:
 
     async def write_values(self, values: Mapping[str, bytes | None]) -> None:
         """Write the keys in no particular order, and delete those whose value is None."""
-        # One batch at a time, because the store's client fails a transaction that waits too long in its queue.
         for keys in _split_batches(values):
             batch = []
             for start in range(0, len(keys), _TRANSACTION_KEY_COUNT):
