@@ -74,7 +74,7 @@ async def test_damaged_account_is_neither_served_nor_backed_up(deployment, tmp_p
     [path] = deployment.configuration.data_directory.glob("store/*/store.sqlite")
     with closing(sqlite3.connect(path)) as connection, connection:
         [[value]] = connection.execute("SELECT value FROM entries WHERE key = 'accounts/a'")
-        damaged_value = value.replace(b"feature_spend\x00", b"feature_spend\x01")
+        damaged_value = value.replace(b"device_id\xa1a", b"device_id\xa1c")
         connection.execute("UPDATE entries SET value = ? WHERE key = 'accounts/a'", [damaged_value])
     async with serve_account_roles(deployment), open_operator(deployment) as operator:
         with pytest.raises(DpsplitError, match="accounts/a is damaged"):

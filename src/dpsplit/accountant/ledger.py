@@ -7,7 +7,7 @@ Every transition is idempotent, so a caller that does not know whether a commit 
 import math
 from collections.abc import Mapping
 
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import asdict, replace
 
 from dpsplit.common.errors import (
@@ -60,10 +60,13 @@ class BudgetPlan(Struct, frozen=True, kw_only=True):
                 raise InvalidInputError(f"{name} must be an integer between 0 and {MAX_COUNT}, got {value!r}")
 
 
-class Account(Struct, frozen=True, kw_only=True):
-    """`feature_spend` counts every grant in full, used or not. An empty `nonce` means that no run is open."""
+class Account(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """`feature_spend` counts every grant in full, used or not. An empty `nonce` means that no run is open.
 
-    format_version: int = FORMAT_VERSION
+    A stored account omits the fields that have their defaults, so no default may change within a format version.
+    """
+
+    format_version: int = field(default_factory=lambda: FORMAT_VERSION)  # the result of a factory is never omitted
     device_id: str
     key_digest: bytes
     is_revoked: bool = False

@@ -5,7 +5,7 @@ import zlib
 from collections.abc import AsyncIterator, Sequence
 from typing import Literal, TypeVar
 
-from msgspec import Raw, Struct
+from msgspec import Raw, Struct, msgpack
 
 from dpsplit.common.errors import DpsplitError, InvalidInputError
 from dpsplit.protocol.codec import decode_message, encode_message
@@ -20,6 +20,7 @@ READ_CHUNK_SIZE = 1024
 _CHECKSUM_BYTES = 4
 _CHECKSUM_FIELD = {"checksum": bytes(_CHECKSUM_BYTES)}
 _CHECKSUM_HEADER = encode_message(_CHECKSUM_FIELD)[1:-_CHECKSUM_BYTES]
+_FIELD_DECODER = msgpack.Decoder(dict[str, Raw])
 
 RecordT = TypeVar("RecordT")
 
@@ -34,7 +35,7 @@ class RestoreMarker(Struct, frozen=True):
 
 def encode_record(record: Struct) -> bytes:
     """Encode `record` as a map whose last field is the CRC-32 of the preceding bytes. Release 0.3 ignores the field."""
-    fields = decode_message(encode_message(record), dict[str, Raw])
+    fields = _FIELD_DECODER.decode(encode_message(record))
     return _append_checksum(encode_message(fields | _CHECKSUM_FIELD)[:-_CHECKSUM_BYTES])
 
 
