@@ -35,13 +35,17 @@ def get_status(runtime: MonitorRuntime, configuration_path: ConfigurationOption 
 
     async def sample_status() -> dict[str, Any]:
         poller = StatusPoller(runtime)
-        await poller.sample_edges()
-        await asyncio.sleep(_SAMPLE_INTERVAL_S)
-        status = await poller.poll_servers(summary_timeout_s=None)
-        status["cameras_error"] = None
-        if status["is_healthy"] and runtime.fleet.get_endpoints(Role.FEED):
-            status["cameras_error"] = await find_camera_outage(runtime)
-            status["is_healthy"] = not status["cameras_error"]
+        await poller.sample_edges(_SAMPLE_INTERVAL_S)
+        outage_task = asyncio.create_task(find_camera_outage(runtime))
+        try:
+            status = await poller.poll_servers(summary_timeout_s=None)
+            status["cameras_error"] = None
+            if status["is_healthy"] and runtime.fleet.get_endpoints(Role.FEED):
+                status["cameras_error"] = await outage_task
+                status["is_healthy"] = not status["cameras_error"]
+        finally:
+            outage_task.cancel()
+            await asyncio.gather(outage_task, return_exceptions=True)
         return status
 
     status = run_calls(runtime, sample_status())

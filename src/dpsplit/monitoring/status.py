@@ -67,25 +67,38 @@ class StatusPoller:
         self._runtime = runtime
         self._edges = list(runtime.fleet.get_endpoints(Role.EDGE))
         self._previous_statuses: dict[Endpoint, Any] = {}
+        self._next_sample_s = 0.0
         self._summary: FleetSummary | None = None
         self._next_summary_s = 0.0
         self._expires_at_s = OwnValidity(runtime.credentials).expires_at_s
 
-    async def sample_edges(self) -> None:
-        await poll_servers(self._runtime, self._runtime.fleet.get_endpoints(Role.ACCOUNTANT))
+    async def sample_edges(self, interval_s: float) -> None:
+        """The next poll samples the edges again `interval_s` after this return, and makes its other calls meanwhile."""
+        await poll_servers(self._runtime, self._runtime.fleet.primary_accountants)
         await self._list_edges()
         statuses = await self._call_servers(self._edges, GET_EDGE_STATUS)
         self._previous_statuses = dict(zip(self._edges, statuses, strict=True))
+        self._next_sample_s = time.monotonic() + interval_s
 
     async def poll_servers(self, *, summary_timeout_s: float | None = 1.0) -> dict[str, Any]:
         """Return the status. With a `summary_timeout_s` of None, wait for the scan of a small fleet's accounts."""
         fleet = self._runtime.fleet
         endpoints = [endpoint for role in _ROLES for endpoint in fleet.get_endpoints(role)]
         edges = self._edges
-        observations, numbers, _ = await asyncio.gather(
-            asyncio.gather(*map(self._observe_server, [*endpoints, *edges])),
-            poll_servers(self._runtime, [*endpoints, *edges]),
-            self._list_edges(),
+        numbers: dict[Endpoint, int] = {}
+
+        async def poll_server(endpoint: Endpoint) -> Observation:
+            """The statement's call reuses a connection, because handshakes are most of a large fleet's poll."""
+            observation_task = asyncio.create_task(self._observe_server(endpoint))
+            try:
+                await asyncio.wait([observation_task], timeout=_SAMPLE_TIMEOUT_S)
+                numbers.update(await poll_servers(self._runtime, [endpoint]))
+                return await observation_task
+            finally:
+                observation_task.cancel()
+
+        observations, _ = await asyncio.gather(
+            asyncio.gather(*map(poll_server, [*endpoints, *edges])), self._list_edges()
         )
         observations = _add_link_problems(observations)
         statuses = {item.endpoint: item.status for item in observations if item.status is not None}
@@ -144,7 +157,7 @@ class StatusPoller:
 
     async def _list_edges(self) -> None:
         fleet = self._runtime.fleet
-        answers = await self._call_servers(fleet.get_endpoints(Role.ACCOUNTANT), LIST_EDGES)
+        answers = await self._call_servers(fleet.primary_accountants, LIST_EDGES)
         self._edges = merge_edges(
             fleet.get_endpoints(Role.EDGE), (listing for answer in answers for listing in answer or ())
         )
@@ -152,8 +165,14 @@ class StatusPoller:
     async def _observe_server(self, endpoint: Endpoint) -> Observation:
         is_etcd_member = endpoint.role is Role.STORE and self._runtime.configuration.store.kind == "etcd"
         method = GET_MEMBER_STATUS if is_etcd_member else _STATUS_METHODS.get(endpoint.role)
+
+        async def read_status() -> tuple[Any, str | None]:
+            if self._previous_statuses.get(endpoint):
+                await asyncio.sleep(self._next_sample_s - time.monotonic())
+            return await self._call_server(endpoint, method)
+
         (health, health_error, offset_range_s), (status, error) = await asyncio.gather(
-            self._read_health(endpoint), self._call_server(endpoint, method)
+            self._read_health(endpoint), read_status()
         )
         if isinstance(status, MemberStatus) and not (status.is_voter and status.has_quorum):
             error = "the etcd member is not a voter in a quorum"
