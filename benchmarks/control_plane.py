@@ -62,17 +62,18 @@ SLICE_COUNT = 20  # per second
 SHOWN_SECOND_COUNT = 120
 STORE_PAUSE_S = 8
 QUOTA_INTERVAL_S, MAX_CREDIT_S = 0.005, 0.01
-START_RATE_PER_S = 1000  # of devices, before the measurement
+START_RATE_PER_S = 1000  # of devices for each accountant, before the measurement
 
 # `dpsplit serve`, with an accountant's queues and its rate of store calls scaled like its CPU.
 SERVER_PROGRAM = """
 import runpy, sys
 from dpsplit.accountant import server
-from dpsplit.transport import datagram_server
+from dpsplit.transport import datagram_server, retry_schedule
 scale = float(sys.argv.pop(1))
 server._MIN_STORE_BATCH_INTERVAL_S /= scale
 datagram_server.RECEIVE_BUFFER_BYTES = round(datagram_server.RECEIVE_BUFFER_BYTES * scale)
 datagram_server.MAX_RUNNING_COUNT = round(datagram_server.MAX_RUNNING_COUNT * max(scale, 0.5))
+retry_schedule.RETRY_RATE_PER_S *= scale
 runpy.run_module("dpsplit", run_name="__main__")
 """
 
@@ -173,7 +174,7 @@ def run_devices(options, barrier):
             device.prepare_run(STEADY_AGE_S)
             device.start_run()
             if index % SLICE_COUNT == 0:
-                await asyncio.sleep(SLICE_COUNT * options.process_count / START_RATE_PER_S)
+                await asyncio.sleep(SLICE_COUNT * options.process_count / START_RATE_PER_S / options.accountant_count)
         for device in _devices:
             await device.link.has_grant.wait()
             device.prepare_run(0)
@@ -283,8 +284,16 @@ async def call_operator(configuration, operation):
                 return await operation(client)
 
 
+def count_sent_datagrams():
+    """Of all processes in this network namespace."""
+    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Udp:")
+    return int(values[names.index("OutDatagrams")])
+
+
 def run_scenario(directory, options):
-    table = build_local_table(edge_count=options.edge_count, accountant_count=3, store_kind=options.store)
+    table = build_local_table(
+        edge_count=options.edge_count, accountant_count=options.accountant_count, store_kind=options.store
+    )
     configuration = initialize_deployment(directory, table)
     names = [endpoint.name for endpoint in configuration.accountants]
     device_ids, context = [f"device-{i}" for i in range(options.device_count)], multiprocessing.get_context("spawn")
@@ -305,15 +314,17 @@ def run_scenario(directory, options):
         uvloop.run(call_operator(configuration, lambda client: client.enroll_devices(enrollments)))
         futures = [pool.submit(run_devices, options, barrier) for pool in pools]
         barrier.wait(600)
-        servers.core_fractions = dict.fromkeys(names, options.core_fraction)
+        servers.core_fractions = dict.fromkeys(names, options.core_fraction * options.cpu_share)
         start_cpu_s, start_s = {role: servers.measure_cpu_s(role) for role in ("accountant", "store")}, time.monotonic()
         time.sleep(options.duration_s if options.scenario == "rate" else options.fault_s)
         cores = {
             role: (servers.measure_cpu_s(role) - cpu_s) / (time.monotonic() - start_s)
             for role, cpu_s in start_cpu_s.items()
         }
+        start_datagram_count = count_sent_datagrams()
         inject_fault(servers, names, options)
         results = [future.result() for future in futures]
+        datagram_count = count_sent_datagrams() - start_datagram_count
         accounts = uvloop.run(call_operator(configuration, lambda client: client.read_accounts()))
     rows = np.array([rows for rows, _ in results])
     (offloading, calls, answers, _), fault_s = rows.sum(0).T, options.fault_s
@@ -324,6 +335,7 @@ def run_scenario(directory, options):
         "calls_per_s_before": round(calls[1:fault_s].mean(), 1),
         "calls_per_s_after": round(calls[fault_s:].mean(), 1),
         "answers_per_s_after": round(answers[fault_s:].mean(), 1),
+        "datagrams_per_device_after": round(datagram_count / options.device_count, 1),
         "undercharged_count": sum(accounts[name].feature_spend < total for name, total in totals.items()),
         "max_generator_lag_s": round(rows[..., 3].max(), 2),
     }
@@ -347,6 +359,8 @@ def main():
     parser.add_argument("--device-count", type=int, default=5000)
     parser.add_argument("--idle-account-count", type=int, default=0, help="further accounts in the store")
     parser.add_argument("--core-fraction", type=float, default=0.125)
+    parser.add_argument("--cpu-share", type=float, default=1, help="of --core-fraction; its queues are not scaled")
+    parser.add_argument("--accountant-count", type=int, default=3)
     parser.add_argument("--store", choices=["etcd", "sqlite"], default="etcd")
     parser.add_argument("--process-count", type=int, default=2)
     parser.add_argument("--duration-s", type=int, default=120)

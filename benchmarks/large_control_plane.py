@@ -89,7 +89,7 @@ def run_calls(endpoint, indexes, is_opening, window_size):
                 reply = udp_socket.recv(2048)
                 if call := calls.pop(datagram_calls.read_reply_id(reply), None):
                     result = datagram_calls.open_reply(call[1], reply)
-                    if result.error_code or result.is_expired:
+                    if isinstance(result, datagram_calls.Deferral) or result.error_code or result.is_expired:
                         waiting_indexes.append(call[0])
                         failure_count += 1
                         continue
@@ -232,7 +232,7 @@ def main():
     parser.add_argument("--device-count", type=int, default=400_000)
     parser.add_argument("--accountant-count", type=int, default=8)
     parser.add_argument("--partition-count", type=int, default=4, help="of the feed")
-    parser.add_argument("--window-size", type=int, default=768)
+    parser.add_argument("--window-size", type=int, default=448)
     parser.add_argument("--store", choices=["etcd", "sqlite"], default="etcd")
     parser.add_argument("--json", action="store_true")
     options = parser.parse_args()

@@ -13,6 +13,7 @@ from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.partitions import Partition
 from dpsplit.store.client import StoreClient
+from dpsplit.transport.retry_schedule import RetrySchedule
 from tests.support.accountant import SMALL_PLAN, DeviceRun
 from tests.support.control_room import poll_until
 from tests.support.store import open_store
@@ -58,7 +59,7 @@ async def test_large_fleet_is_listed_from_one_scan_without_the_store(deployment,
     monkeypatch.setattr(fleet_reader, "_PAGE_DEVICE_COUNT", 7)
     names = [f"camera-{index:02d}" for index in range(40)]
     await operator.enroll_devices({name: Enrollment(name.encode().zfill(32), SMALL_PLAN) for name in names})
-    reader = fleet_reader.FleetReader(operator.runtime, operator.store)
+    reader = fleet_reader.FleetReader(operator.runtime, operator.store, RetrySchedule())
     await reader._start_scan()
     monkeypatch.setattr(operator.store, "read_page", None)
     for partition in Partition(0, 2), Partition(1, 2):
@@ -92,7 +93,7 @@ async def test_summary_does_not_wait_for_the_first_scan_of_a_large_fleet(deploym
     monkeypatch.setattr(StoreClient, "read_page", read_first_page_only)
     monkeypatch.setattr(fleet_reader, "_LARGE_FLEET_ACCOUNT_COUNT", 2)
     async with open_store(deployment) as store:
-        reader = fleet_reader.FleetReader(deployment.build_runtime(Role.ACCOUNTANT), store)
+        reader = fleet_reader.FleetReader(deployment.build_runtime(Role.ACCOUNTANT), store, RetrySchedule())
         response = await poll_until(lambda: reader.get_fleet_summary(None, None), lambda item: item.is_scan_long)
         reader._task.cancel()
     assert response.summary is None

@@ -60,23 +60,23 @@ def test_lease_runs_on_while_the_board_is_suspended():
 def test_renewal_waits_while_unsent_releases_would_leave_its_grant_below_the_reserve(fps):
     for unsent_count in range(13):
         budget = Budget(compute_limits(PROFILE, fps=fps), fps=fps, is_recorded=False)
-        budget.renewal_advance, budget.spent_total = 0.25, 20 * PROFILE.cap
+        budget.spent_total = 20 * PROFILE.cap
         budget.get_unsent_cost = lambda count=unsent_count: count * PROFILE.cap
         budget.granted_total = budget.build_request(None).cumulative_total
         assert not (budget.can_renew and budget.needs_reservation)
         assert budget.can_renew or (unsent_count > 0 and fps < 15)
 
 
-def test_first_renewals_of_a_fleet_are_spread_over_ten_seconds():
-    def find_first_renewal_s(renewal_advance):
+def test_first_renewals_of_a_fleet_are_spread_over_thirteen_seconds():
+    def find_first_renewal_s(advance_s):
         budget = Budget(compute_limits(PROFILE, fps=15), fps=15, is_recorded=False)
-        budget.renewal_advance, budget.granted_total = renewal_advance, budget.build_request(None).cumulative_total
+        budget.renewal_advance_s, budget.granted_total = advance_s, budget.build_request(None).cumulative_total
         while not budget.needs_reservation:
             budget.spend_cost(PROFILE.cap)
             budget.frame_count += 1
         return budget.frame_count / 15
 
-    assert [find_first_renewal_s(0.25), find_first_renewal_s(0)] == pytest.approx([10, 20], abs=0.1)
+    assert [find_first_renewal_s(13), find_first_renewal_s(0)] == pytest.approx([7, 20], abs=0.1)
 
 
 @pytest.mark.parametrize(("total_budget_s", "expected_grant_s"), [(10_000, 110), (200, 50), (100, 30), (20, 20)])

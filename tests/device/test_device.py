@@ -458,7 +458,10 @@ async def test_outage_adds_no_calls_while_the_grant_lasts(cluster):
         await running.detect_until(lambda _: run_budget.compute_slack_s(time.monotonic()) > 900)
         await cluster.stop_server("accountant-0")
         method_names.clear()
-        run_budget.initial_age_s, run_budget.renewal_advance = 3600, 2  # every frame asks for a renewal
+        run_budget.initial_age_s = 3600
+        run_budget.granted_total = (
+            run_budget.spent_total + (run_budget.unspent_grant * 2) // 3
+        )  # below the reserve of 900 s
         for _ in range(60):
             await running.detect_until_offloaded()
         assert method_names.count("reserve_budget") == 1

@@ -101,7 +101,7 @@ def _decrypt_call(content, call_keys, calls_by_id, ciphers):
         return None
     opened, connection = calls_by_id[datagram_calls.read_reply_id(content)]
     reply = datagram_calls.open_reply(opened.reply_key if opened else b"", content)
-    if isinstance(reply, datagram_calls.SignedKey):
+    if not isinstance(reply, datagram_calls.Result):
         return Datagram(connection, False, content, is_call=True)
     if opened.call.path == OPEN_SESSION.path and not (reply.error_code or reply.is_expired):
         ticket = decode_message(reply.body, SessionTicket)

@@ -19,6 +19,7 @@ from dpsplit.protocol.messages import GET_CALL_KEY, Empty
 from dpsplit.protocol.method import Method
 from dpsplit.transport import datagram_client, datagram_server
 from dpsplit.transport.network import Network
+from dpsplit.transport.retry_schedule import RetrySchedule
 from dpsplit.transport.rpc_server import serve_methods
 from dpsplit.transport.udp_sockets import connect_udp_socket
 from tests.support.deployment import Deployment, wait_until
@@ -30,6 +31,7 @@ TIMEOUT_S = 60
 class EchoServer:
     def __init__(self, deployment, role=Role.ACCOUNTANT):
         self.callers = []
+        self.retry_schedule = None
         self.is_running = asyncio.Event()
         self.runtime = deployment.build_runtime(role)
         self.endpoint = deployment.configuration.accountants[0].model_copy(update={"port": self.runtime.endpoint.port})
@@ -43,7 +45,7 @@ class EchoServer:
         return bytes(MAX_DATAGRAM_BYTES) if request == b"amplify" else request
 
     def serve_requests(self):
-        return serve_methods(self.runtime, {ECHO: self.echo_request})
+        return serve_methods(self.runtime, {ECHO: self.echo_request}, retry_schedule=self.retry_schedule)
 
 
 @pytest.fixture
@@ -270,6 +272,39 @@ async def test_one_device_cannot_take_every_slot(deployment, server, device):
     server.is_running.set()
     results = await asyncio.gather(*calls, return_exceptions=True)
     assert (sum(isinstance(result, UnavailableError) for result in results), results[-1]) == (3, b"a")
+
+
+async def test_server_without_a_free_slot_defers_calls_and_opens_none(deployment, device, monkeypatch):
+    monkeypatch.setattr(datagram_server, "MAX_RUNNING_COUNT", 1)
+    monkeypatch.setattr(datagram_server, "MAX_UNDEFERRED_QUEUE_TIME_S", TIMEOUT_S)
+    server = EchoServer(deployment)
+    server.retry_schedule = RetrySchedule()
+    server.is_running.clear()
+    async with server.serve_requests():
+        running_call = asyncio.create_task(call_echo(device, server.endpoint))
+        await wait_until(lambda: server.callers)
+        with monkeypatch.context() as patch, pytest.raises(datagram_client.CallDeferredError) as error:
+            patch.setattr(datagram_calls, "open_request", None)
+            await call_echo(deployment.build_runtime(Role.DEVICE, "tram"), server.endpoint)
+        assert 0 < error.value.delay_s < 1
+        server.is_running.set()
+        assert await running_call == await call_echo(device, server.endpoint) == b"a"
+    assert len(server.callers) == 2
+
+
+async def test_call_is_deferred_after_waiting_in_the_buffer(deployment, device, monkeypatch):
+    monkeypatch.setattr(datagram_server, "MAX_UNDEFERRED_QUEUE_TIME_S", -TIMEOUT_S)
+    server = EchoServer(deployment)
+    server.retry_schedule = RetrySchedule()
+    async with server.serve_requests():
+        with pytest.raises(datagram_client.CallDeferredError):
+            await call_echo(device, server.endpoint)
+    assert not server.callers
+
+
+def test_deferral_above_the_limit_is_rejected():
+    with pytest.raises(InvalidInputError):
+        datagram_calls.open_reply(b"", datagram_calls.build_deferral(bytes(32), datagram_calls.MAX_DEFERRAL_MS + 1))
 
 
 async def test_reply_comes_from_the_address_that_the_device_used(deployment, device):

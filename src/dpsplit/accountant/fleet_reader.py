@@ -27,6 +27,7 @@ from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.identity import Identity
 from dpsplit.protocol.messages import Empty
 from dpsplit.store.interface import Store
+from dpsplit.transport.retry_schedule import RetrySchedule
 from dpsplit.transport.rpc_client import retry_unavailable
 from dpsplit.transport.runtime import Runtime
 
@@ -36,6 +37,7 @@ _SCAN_LIFETIME_S_PER_ACCOUNT = 15 / 40_000
 _LARGE_FLEET_ACCOUNT_COUNT = 20_000
 _POLL_INTERVAL_S = 5.0
 _SMALL_FLEET_SCAN_INTERVAL_S = 30.0  # so that a fleet that has become large is noticed
+_OVERLOAD_PAUSE_S = 1.0  # before each page of a scan, while cameras wait for their grants
 _PAGE_DEVICE_COUNT = 4096  # before the partition's filter
 
 
@@ -48,7 +50,8 @@ class _Scan(NamedTuple):
 
 
 class FleetReader:
-    def __init__(self, runtime: Runtime, store: Store) -> None:
+    def __init__(self, runtime: Runtime, store: Store, retry_schedule: RetrySchedule) -> None:
+        self._retry_schedule = retry_schedule
         self._runtime = runtime
         self._store = store
         self._scan: _Scan | None = None
@@ -118,6 +121,8 @@ class FleetReader:
         is_last = False
         try:
             while not is_last:
+                if device_ids and time.monotonic() < self._retry_schedule.ends_at_s:
+                    await asyncio.sleep(_OVERLOAD_PAUSE_S)
                 after_key = records.get_account_key(device_ids[-1]) if device_ids else ""
                 read_page = functools.partial(self._store.read_page, records.ACCOUNT_PREFIX, after_key)
                 # A failover of the store must not discard the seconds of work that a large fleet has taken.

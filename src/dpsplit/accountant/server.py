@@ -41,6 +41,7 @@ from dpsplit.store.interface import ABSENT_REVISION, Store, Transaction
 from dpsplit.store.records import encode_record
 from dpsplit.store.rollback import describe_rollback
 from dpsplit.transport.edge_list import EdgeList
+from dpsplit.transport.retry_schedule import RetrySchedule
 from dpsplit.transport.rpc_server import Handlers, serve_methods
 from dpsplit.transport.runtime import Runtime
 
@@ -64,7 +65,9 @@ async def run_accountant(runtime: Runtime) -> None:
     gc.set_threshold(_GC_THRESHOLD_OBJECT_COUNT)
     async with connect_store(runtime, min_batch_interval_s=_MIN_STORE_BATCH_INTERVAL_S) as store:
         accountant = _Accountant(runtime, store)
-        edge_list, fleet_reader = EdgeList(), FleetReader(runtime, store)
+        edge_list = EdgeList()
+        retry_schedule = RetrySchedule()
+        fleet_reader = FleetReader(runtime, store, retry_schedule)
         handlers: Handlers = {
             ANNOUNCE_EDGE: edge_list.announce_edge,
             LIST_EDGES: edge_list.list_edges,
@@ -76,7 +79,9 @@ async def run_accountant(runtime: Runtime) -> None:
             GET_FLEET_SUMMARY: fleet_reader.get_fleet_summary,
             LIST_DEVICES: fleet_reader.list_devices,
         }
-        async with serve_methods(runtime, handlers, check_health=accountant.read_revision):
+        async with serve_methods(
+            runtime, handlers, check_health=accountant.read_revision, retry_schedule=retry_schedule
+        ):
             runtime.emit_event(Ready())
             await run_concurrently(accountant.follow_store(), fleet_reader.refresh_scans(), store.balance_members())
 

@@ -16,6 +16,9 @@ key, as in Oblivious HTTP (RFC 9458).
 | No replay | A server remembers each request until its deadline, and a restart replaces the call key. |
 | No amplification | Every request is padded to `MAX_DATAGRAM_BYTES`, and no reply is larger. |
 
+An overloaded server can answer with a `Deferral`, which costs no cryptography. It is not authenticated, but only a
+party that sees the request knows its identifier, and a device limits the delay.
+
 Times are ages of the call key on the server's monotonic clock, so no wall clock needs to be right.
 """
 
@@ -42,6 +45,7 @@ from dpsplit.protocol.messages import Digest, Name
 CALL_KEY_LIFETIME_S = 3600
 # A server refuses a request after its deadline, and one whose deadline is further ahead than this.
 MAX_REQUEST_LIFETIME_MS = 30_000
+MAX_DEFERRAL_MS = 15_000
 MAX_ERROR_BYTES = 1000
 # What the functions that open a datagram raise if it is malformed or not authentic.
 REJECTION_ERRORS = (ValueError, struct.error, InvalidTag, InvalidSignature, InvalidInputError)
@@ -74,6 +78,7 @@ class ReplyKind(enum.IntEnum):
 
     SIGNED_KEY = 0x80
     RESULT = 0x81
+    DEFERRAL = 0x82
 
 
 class SignedKey(Struct, frozen=True, array_like=True):
@@ -95,6 +100,12 @@ class Result(Struct, frozen=True, array_like=True):
     is_expired: bool = False  # the deadline is wrong by the server's clock, and nothing was done
     error_code: str = ""
     body: bytes = b""  # the response, or the error's message
+
+
+class Deferral(Struct, frozen=True, array_like=True):
+    """The server has not opened the request, and expects its caller again after `delay_ms`."""
+
+    delay_ms: Annotated[int, Meta(ge=0, le=MAX_DEFERRAL_MS)]
 
 
 class OpenedRequest(NamedTuple):
@@ -165,6 +176,10 @@ def build_key_reply(request_id: bytes, signed: SignedKey) -> bytes:
     return _REPLY_STRUCT.pack(ReplyKind.SIGNED_KEY, request_id) + encode_message(signed)
 
 
+def build_deferral(request_id: bytes, delay_ms: int) -> bytes:
+    return _REPLY_STRUCT.pack(ReplyKind.DEFERRAL, request_id) + encode_message(Deferral(delay_ms))
+
+
 def seal_reply(request_id: bytes, reply_key: bytes, result: Result) -> bytes:
     """The nonce is random, because a copy of a request that arrives after the deadline gets another result."""
     prefix = _REPLY_STRUCT.pack(ReplyKind.RESULT, request_id)
@@ -177,11 +192,13 @@ def read_reply_id(datagram: bytes) -> bytes:
     return datagram[1 : _REPLY_STRUCT.size]
 
 
-def open_reply(reply_key: bytes, reply: bytes) -> SignedKey | Result:
+def open_reply(reply_key: bytes, reply: bytes) -> SignedKey | Result | Deferral:
     """Raise one of `REJECTION_ERRORS` for a forged result. The caller must verify a `SignedKey`."""
     kind, _ = _REPLY_STRUCT.unpack_from(reply)
     content = reply[_REPLY_STRUCT.size :]
     if kind == ReplyKind.SIGNED_KEY:
         return decode_message(content, SignedKey)
+    if kind == ReplyKind.DEFERRAL:
+        return decode_message(content, Deferral)
     plaintext = AESGCM(reply_key).decrypt(content[:_NONCE_BYTES], content[_NONCE_BYTES:], reply[: _REPLY_STRUCT.size])
     return decode_message(plaintext, Result)

@@ -14,12 +14,12 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from dpsplit.common.errors import build_error
+from dpsplit.common.errors import UnavailableError, build_error
 from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.protocol import datagram_calls
 from dpsplit.protocol.budget_messages import PRESENT_CERTIFICATE, UNKNOWN_CERTIFICATE_TEXT
 from dpsplit.protocol.codec import encode_message
-from dpsplit.protocol.datagram_calls import Result, SignedKey
+from dpsplit.protocol.datagram_calls import Deferral, Result, SignedKey
 from dpsplit.protocol.datagrams import MAX_DATAGRAM_BYTES
 from dpsplit.protocol.fleet_statement import CERTIFICATE_ERRORS, is_certified
 from dpsplit.protocol.identity import Identity, Role, read_identity
@@ -39,6 +39,14 @@ _RETRANSMISSION_JITTER = 0.25
 _MAX_REQUEST_LIFETIME_S = datagram_calls.MAX_REQUEST_LIFETIME_MS / 1000 / 2
 _PROBE_COUNT = 4
 _PROBE_TIMEOUT_S = 1
+
+
+class CallDeferredError(UnavailableError):
+    """An overloaded server has not opened the request, and has scheduled its repetition in `delay_s`."""
+
+    def __init__(self, message: str, delay_s: float = 0.0) -> None:
+        super().__init__(message)
+        self.delay_s = delay_s
 
 
 @dataclass(slots=True)
@@ -114,6 +122,8 @@ class DatagramClient:
                     server.identity = None
                     raise ConnectionAbortedError(f"the server's call key is invalid: {error}") from error
                 reply = await _exchange_datagrams(udp_socket, request, reply_key)
+            if isinstance(reply, Deferral):
+                raise CallDeferredError(f"the {role} is overloaded, and has deferred a call", reply.delay_ms / 1000)
             key_created_at_s = time.monotonic() - reply.age_ms / 1000
             if isinstance(reply, SignedKey):
                 new_identity = _verify_server(reply, role, self._credentials.authority_pem)
@@ -173,7 +183,9 @@ async def probe_datagram_port(endpoint: Endpoint) -> bool:
     return False
 
 
-async def _exchange_datagrams(udp_socket: socket.socket, request: bytes, reply_key: bytes = b"") -> SignedKey | Result:
+async def _exchange_datagrams(
+    udp_socket: socket.socket, request: bytes, reply_key: bytes = b""
+) -> SignedKey | Result | Deferral:
     """Send `request` until its reply arrives, and ignore every other datagram. The interval doubles from the third."""
     request_id = datagram_calls.read_request_id(request)
     sent_count = 0

@@ -3,6 +3,7 @@
 Overload costs no throughput: a request that has waited too long in the socket's buffer is dropped before any
 cryptography, one whose caller has stopped waiting reaches no handler, and a retransmission is answered from memory.
 A request for the call key is always answered, so that callers can tell an overloaded server from a dead one.
+A server with a `RetrySchedule` defers a request instead of dropping it, and does so before its socket's buffer fills.
 """
 
 import asyncio
@@ -22,6 +23,7 @@ from dpsplit.protocol.datagram_calls import OpenedRequest, Result, SignedKey
 from dpsplit.protocol.datagrams import MAX_DATAGRAM_BYTES
 from dpsplit.protocol.identity import Identity, Role
 from dpsplit.transport.credentials import Credentials
+from dpsplit.transport.retry_schedule import RetrySchedule
 from dpsplit.transport.udp_sockets import enlarge_buffers
 
 # The caller has proved that it holds its key. Every handler must check that this key is the named device's.
@@ -37,6 +39,8 @@ _MAX_READ_COUNT = 64
 _MAX_SKIPPED_COUNT = 2048  # consecutive ones that start no call
 # Under overload every request waits about this long, so a caller's two exchanges and a commit fit into its timeout.
 MAX_QUEUE_TIME_S = 0.5
+# With this limit, the socket's buffer passes a burst of 18,000 requests a second.
+MAX_UNDEFERRED_QUEUE_TIME_S = 0.1
 # A signature serves every device that asks within this time, which shortens their deadlines by as much.
 _SIGNATURE_LIFETIME_MS = 100
 _CLEANUP_INTERVAL_S = 1.0
@@ -84,8 +88,13 @@ class CallKey:
 
 class DatagramServer:
     def __init__(
-        self, credentials: Credentials, handle_call: CallHandler, registry: prometheus_client.CollectorRegistry
+        self,
+        credentials: Credentials,
+        handle_call: CallHandler,
+        registry: prometheus_client.CollectorRegistry,
+        retry_schedule: RetrySchedule | None = None,
     ) -> None:
+        self._retry_schedule = retry_schedule
         self._credentials = credentials
         self._handle_call = handle_call
         self._key = CallKey(credentials)
@@ -121,16 +130,18 @@ class DatagramServer:
             finally:
                 loop.remove_reader(udp_socket.fileno())
             for _ in range(_MAX_READ_COUNT):
-                await self._free_slots.acquire()
+                if self._retry_schedule is None:  # without a free slot, requests wait in the socket's buffer
+                    await self._free_slots.acquire()
+                    self._free_slots.release()
                 try:
                     request, packet_info, address = self._receive_recent_call(udp_socket)
                 except BlockingIOError:
-                    self._free_slots.release()
                     break
+                await self._free_slots.acquire()
                 task_group.create_task(self._answer_request(udp_socket, request, packet_info, address))
 
     def _receive_recent_call(self, udp_socket: socket.socket) -> tuple[bytes, list[tuple[int, int, bytes]], Any]:
-        """Return the first new call within `MAX_QUEUE_TIME_S`, its packet information and its source.
+        """Return the first new call that is neither dropped nor deferred, its packet information and its source.
 
         Answer the datagrams before it that need no cryptography. Raise BlockingIOError if there is no such call among
         the next `_MAX_SKIPPED_COUNT`. The kernel stamps with the wall clock, so a step drops the calls then queued.
@@ -140,11 +151,21 @@ class DatagramServer:
             (_, _, timestamp), *packet_info = ancillary_data  # the socket's own level precedes that of IP
             seconds, nanoseconds = _TIMESPEC_STRUCT.unpack(timestamp)
             reply = self._find_reply(request)
-            if reply is not None:
-                self._send_reply(udp_socket, reply, packet_info, address)
-            elif time.time() - seconds - nanoseconds / 1e9 <= MAX_QUEUE_TIME_S:
+            if reply is None:
+                reply = self._shed_request(request, queue_time_s=time.time() - seconds - nanoseconds / 1e9)
+            if reply is None:
                 return request, packet_info, address
+            self._send_reply(udp_socket, reply, packet_info, address)
         raise BlockingIOError
+
+    def _shed_request(self, request: bytes, *, queue_time_s: float) -> bytes | None:
+        """Return a deferral, no bytes to drop the request, or None to run it."""
+        if self._retry_schedule is None:
+            return b"" if queue_time_s > MAX_QUEUE_TIME_S else None
+        if queue_time_s <= MAX_UNDEFERRED_QUEUE_TIME_S and not self._free_slots.locked():
+            return None
+        delay_ms = int(1000 * self._retry_schedule.reserve_delay_s(time.monotonic()))
+        return datagram_calls.build_deferral(cast(bytes, datagram_calls.read_request_id(request)), delay_ms)
 
     async def _answer_request(
         self, udp_socket: socket.socket, request: bytes, packet_info: list[tuple[int, int, bytes]], address: Any

@@ -45,6 +45,7 @@ from dpsplit.transport.certificate_validity import EXPIRY_WARNING_S, CallerCerti
 from dpsplit.transport.datagram_server import DatagramServer
 from dpsplit.transport.http_connection import HttpConnection, RequestHead, Response
 from dpsplit.transport.listener import accept_connections, open_listeners
+from dpsplit.transport.retry_schedule import RetrySchedule
 from dpsplit.transport.rpc_client import ERROR_CODE_HEADER, KEEPALIVE_TIMEOUT_S, MAX_ERROR_BYTES
 from dpsplit.transport.runtime import Runtime
 from dpsplit.transport.tls_stream import TlsStream
@@ -72,6 +73,7 @@ async def serve_methods(
     registry: prometheus_client.CollectorRegistry | None = None,
     check_health: Callable[[], Awaitable[object]] | None = None,
     check_caller: Callable[[Identity], None] | None = None,
+    retry_schedule: RetrySchedule | None = None,
 ) -> AsyncIterator[None]:
     """Serve `handlers` on the runtime's endpoint inside the `with` block.
 
@@ -86,7 +88,7 @@ async def serve_methods(
         coroutines = [accept_connections(item, server.serve_connection) for item in listeners]
         if any(method.uses_datagrams for method in handlers):
             udp_sockets = await asyncio.to_thread(bind_sockets, *address, socket.SOCK_DGRAM)
-            datagram_server = DatagramServer(runtime.credentials, server.answer_datagram_call, registry)
+            datagram_server = DatagramServer(runtime.credentials, server.answer_datagram_call, registry, retry_schedule)
             coroutines.append(datagram_server.serve_sockets(list(map(stack.enter_context, udp_sockets))))
         tasks = [runtime.health.start_task(coroutine) for coroutine in (*coroutines, server.log_certificate_expiry())]
         try:

@@ -31,6 +31,7 @@ from dpsplit.protocol.identity import Role
 from dpsplit.protocol.method import Method, RequestT, ResponseT
 from dpsplit.protocol.signatures import Signed, verify_statement
 from dpsplit.transport.credentials import describe_expiry
+from dpsplit.transport.datagram_client import CallDeferredError
 from dpsplit.transport.rpc_client import generate_backoff_delays
 from dpsplit.transport.runtime import Runtime
 
@@ -44,7 +45,8 @@ _MIN_RESTORE_VERSION_GAP, _RESTORE_RENEWAL_SPREAD_S = 30, 60.0
 _RETURN_RETRY_SPREAD_S = 20.0
 _CLOSE_TIMEOUT_S = 1.0
 _WRITE_TIMEOUT_S = 3.0
-_MAX_RENEWAL_ADVANCE_FRACTION = 0.25
+# A fleet that starts together spreads its first renewals from 7 to 20 s. The later ones inherit that spread.
+_MAX_RENEWAL_ADVANCE_S = 13.0
 _MAX_RENEWAL_INTERVAL_S, _RENEWAL_LEASE_FRACTION = 300.0, 0.4
 _SUSPENSION_POLL_INTERVAL_S = 5.0
 _UNSENT_POLL_INTERVAL_S = 0.02
@@ -52,6 +54,9 @@ _RESUME_POLL_INTERVAL_S = 1.0
 # Once every accountant has failed, a device waits for this share of the time that its grant still lasts.
 _RETRY_SLACK_FRACTION = 1 / 3
 _MAX_BACKOFF_DELAY_S = 4.0
+# A move to the next accountant costs a request for its key. Without moves, a slow one would keep its whole share.
+_DEFERRAL_MOVE_PROBABILITY = 0.5
+_MIN_DEFERRAL_LIMIT_S = 1.0
 # A device does not know its fleet's size, but edges grow with it. So the attempts of all stay below 30,000 a second.
 _MAX_BACKOFF_DELAY_S_PER_EDGE = 0.1
 
@@ -95,7 +100,7 @@ class AccountLink:
         self._on_stricter_settings = on_stricter_settings
         self._write_task: asyncio.Task[None] | None = None
         self._budget = budget
-        budget.renewal_advance = _MAX_RENEWAL_ADVANCE_FRACTION * zlib.crc32(runtime.name.encode()) / 2**32
+        budget.renewal_advance_s = _MAX_RENEWAL_ADVANCE_S * zlib.crc32(runtime.name.encode()) / 2**32
         budget.get_suspended_s = get_suspended_s
         self._hardware_lock = HardwareLock(runtime.credentials)
         self._started_at_s = time.monotonic()
@@ -245,6 +250,8 @@ class AccountLink:
         while True:
             while not budget.can_renew:  # noqa: ASYNC110 (the state machine has no events to wait for)
                 await asyncio.sleep(_UNSENT_POLL_INTERVAL_S)
+            if not self._first_reservation:
+                budget.renewal_advance_s = 0
             reservation = self._first_reservation or await self._reserve_budget()
             self._first_reservation = None
             await self._apply_reservation(reservation)
@@ -363,8 +370,8 @@ class AccountLink:
     ) -> tuple[ResponseT, float]:
         """Repeat the request until it is answered. Return the response, and the boot time at which its attempt started.
 
-        Each attempt goes to one accountant, and the next to another. A denial is raised only when every accountant has
-        denied the request, so that no single one can end this run.
+        Each attempt goes to one accountant, and the one after a failure to another. A denial is raised only when every
+        accountant has denied the request, so that no single one can end this run.
         """
         runtime = self._runtime
         fleet_delay_s = _MAX_BACKOFF_DELAY_S_PER_EDGE * len(runtime.fleet.get_endpoints(Role.EDGE))
@@ -381,17 +388,28 @@ class AccountLink:
                 if verify_response:
                     verify_response(response)
                 return response, sent_at_s
+            except CallDeferredError as error:
+                self._problems.log_problem(f"retrying: {error}")
+                delay_s = self._limit_deferral_s(error.delay_s)
+                if random.random() >= _DEFERRAL_MOVE_PROBABILITY:
+                    await asyncio.sleep(delay_s)
+                    continue
             except (UnavailableError, PermissionDeniedError) as error:
                 if isinstance(error, PermissionDeniedError):
                     denying_names.add(endpoint.name)
                     if all(item.name in denying_names for item in endpoints):
                         raise
                 self._problems.log_problem(f"retrying: {error}")
+                delay_s = next(delays_s)
             self._accountant_index += 1
             failure_count += 1
-            delay_s = next(delays_s)
             if failure_count >= len(endpoints):
                 slack_s = self._budget.compute_slack_s(time.monotonic())
                 delay_s = max(delay_s, _RETRY_SLACK_FRACTION * slack_s * random.uniform(0.5, 1))
             self._has_link_returned.clear()
             await wait_with_timeout(self._has_link_returned.wait(), delay_s)
+
+    def _limit_deferral_s(self, delay_s: float) -> float:
+        """No accountant can defer a renewal until the grant has ended."""
+        slack_s = self._budget.compute_slack_s(time.monotonic())
+        return min(delay_s, max(_MIN_DEFERRAL_LIMIT_S, _RETRY_SLACK_FRACTION * slack_s)) if slack_s else delay_s

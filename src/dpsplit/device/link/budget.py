@@ -17,8 +17,7 @@ from dpsplit.protocol.signatures import Signed
 # outage of the control plane.
 FIRST_GRANT_S, _FIRST_RESERVE_S, _MAX_RESERVE_S = 30, 10, 900
 _GRANT_PER_AGE, _RESERVE_PER_AGE = 2, 0.75
-# The reserve grows from this age. A fleet that starts together then spreads its first renewals from 10 to 20 s.
-_FIRST_RESERVE_AGE_S = 20
+_FIRST_RESERVE_AGE_S = 20  # from which the reserve grows
 STEADY_AGE_S = 900  # from which the reserve is above 10 minutes
 _FRAME_LIMIT_BLOCK_S = 10
 _MIN_RESERVE_FRAME_COUNT = 2
@@ -36,7 +35,7 @@ class Budget(FlatObject):
     _is_recorded: bool
     _fps: float
     _block_frame_count: int
-    renewal_advance: float  # the share of the interval by which it renews early, unlike other devices
+    renewal_advance_s: float  # by which its first renewal is early, unlike those of other devices
     initial_age_s: float  # a simulation starts its devices with the grants of older runs
     incarnation: int
     next_frame_index: int
@@ -98,8 +97,8 @@ class Budget(FlatObject):
 
     @property
     def needs_reservation(self) -> bool:
-        grant, reserve = self._compute_sizes()
-        return self.unspent_grant < reserve + self.renewal_advance * (grant - reserve) or self.needs_frame_limit
+        advance = self.renewal_advance_s * self._fps * self._cap
+        return self.unspent_grant < self._compute_sizes()[1] + advance or self.needs_frame_limit
 
     @property
     def can_renew(self) -> bool:
