@@ -17,6 +17,7 @@ import psutil
 import pytest
 
 from dpsplit.common.errors import DpsplitError
+from dpsplit.counts.feed.cameras import ALERT_DESCRIPTIONS
 from dpsplit.detector.frames import INPUT_SHAPE
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.device.camera.camera_device import CameraDevice
@@ -103,6 +104,20 @@ async def test_remuxed_or_extended_recording_is_not_released_again(cluster, tmp_
         assert reasons == [Reason.REPEATED_FRAME] * frame_count
     other_path = write_test_pattern(tmp_path / "other.mp4", duration_s=1, options=("-vf", "hflip"))
     assert any(result.sequence for result in await detect_file(cluster, other_path))
+
+
+async def test_log_names_repeated_frames_as_the_cause_of_their_alert(cluster, tmp_path, caplog):
+    first_path, second_path = (
+        write_test_pattern(tmp_path / f"{name}.ts", duration_s=1, options=("-vf", name)) for name in ("null", "hflip")
+    )
+    await detect_file(cluster, first_path)
+    assert "repeats frames" not in caplog.text
+    (joined_path := tmp_path / "joined.ts").write_bytes(second_path.read_bytes() + first_path.read_bytes())
+    results = await detect_file(cluster, joined_path)
+    assert results[-1].reason is Reason.REPEATED_FRAME
+    [message] = [message for message in caplog.messages if "repeats frames" in message]
+    assert "late_frames" in message
+    assert "repeats earlier frames" in ALERT_DESCRIPTIONS["late_frames"]
 
 
 async def test_copy_without_the_edit_list_releases_no_frame_again(cluster, tmp_path):

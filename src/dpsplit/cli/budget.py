@@ -144,7 +144,7 @@ def raise_budgets(
     accounts, plans, note = _plan_changes(runtime, selection, plan_raises, "raised")
     if plans:
         confirm_changes(
-            f"{len(plans):,} devices will change. A higher total weakens the lifetime guarantee, and cannot be undone.",
+            f"Devices to change: {len(plans):,}. A higher total weakens the lifetime guarantee, and cannot be undone.",
             describe_raises(runtime.configuration, accounts, plans),
             is_confirmed=is_confirmed,
         )

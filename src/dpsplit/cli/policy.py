@@ -23,7 +23,10 @@ fleet_app = CommandGroup("Show the signed fleet statement, or publish the server
 def stop_offloading(runtime: OperatorRuntime, reason: ReasonOption = "") -> Result:
     """Make every edge refuse releases, and raise no grant."""
     run_with_client(runtime, lambda client: client.set_offloading_stopped(True, reason=reason), allows_rollback=True)
-    return Result({"is_offloading_stopped": True}, "offloading is stopped; devices use their local model")
+    return Result(
+        {"is_offloading_stopped": True},
+        "offloading is stopped; cameras give only local results",
+    )
 
 
 @offloading_app.command("resume")

@@ -28,7 +28,8 @@ def resolve_name(configuration: Configuration, role: Role, name: str | None) -> 
     names = sorted(path.name for path in directory.glob("*/"))
     if len(names) != 1:
         examples = ", ".join(names[:5]) + (", ..." if len(names) > 5 else "")
-        hint = f"name one of {examples}" if names else "docs/deployment.md says how to issue them"
+        option = "--name (device_id in Python)" if role is Role.DEVICE else "--name"
+        hint = f"select one of {examples} with {option}" if names else "docs/deployment.md says how to issue them"
         raise InvalidInputError(f"{directory} holds the credentials of {len(names)} names; {hint}")
     return names[0]
 

@@ -53,7 +53,10 @@ ALERT_DESCRIPTIONS: dict[AlertKind, str] = {
     ),
     "slow_link": "Results are local, because the camera's link delays or loses its releases or their replies.",
     "slow_edge": "Results are local, because the camera's edge refuses its releases or answers them too late.",
-    "late_frames": "Results are local, because the board is too slow, or the video reaches it late or with gaps.",
+    "late_frames": (
+        "Results are local, because the camera's video is late, has gaps or repeats earlier frames, or its board is "
+        "too slow. Only the board's log can tell these apart."
+    ),
     "silent": "No release of the camera reaches the feed.",
     "exhausted": "The privacy budget is spent. The camera detects on its own, and has no feed.",
     "closed": "The camera has no budget in epsilon yet, and so no feed. Run `dpsplit budget open`.",

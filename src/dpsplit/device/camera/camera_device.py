@@ -51,6 +51,12 @@ _MIN_GAP_S = 1.0  # after which the slots are sent before the frame is detected
 _MIN_CALL_LEAD_S = 0.036  # from a call of the Python interface to its slot
 _MAX_CALL_LEAD_S = 0.1
 
+# Only the board can name this cause: a repetition depends on the pixels, so its release is that of a missed slot.
+_REPEATED_FRAMES_MESSAGE = (
+    "the source repeats frames that this device has already read; they are not released again, their time is missing "
+    "from the counts, and the servers report them as late_frames"
+)
+
 _logger = logging.getLogger(__name__)
 # Cameras that start together would each miss the caches of graphs and sessions, and keep a copy.
 _load_lock = threading.Lock()
@@ -263,6 +269,8 @@ class CameraDevice:
             self._results.unstarted_reason = Reason.TIMEOUT if self._timing.is_late else Reason.DEVICE_OVERLOADED
             if self._timing.is_camera_late:
                 self._problems.log_problem(self._options.log_prefix + _describe_late_frames(assignment))
+        if frame.is_repeated:
+            self._problems.log_problem(self._options.log_prefix + _REPEATED_FRAMES_MESSAGE)
         self._results.add_frame(processed, has_slot=has_slot)
 
     def _deliver_result(self, result: DetectionResult) -> None:

@@ -1,7 +1,6 @@
 """Finds the frames of an RTSP stream that the device has read before, in any connection or in a file."""
 
 import collections
-import logging
 import math
 
 from dpsplit.device.source.frame_history import FileSegmentMatcher, FrameHistory
@@ -13,8 +12,6 @@ from dpsplit.device.source.source import VideoSource
 _MAX_RECENT_S = 1
 _RECENT_FRAME_COUNT = 128  # more than that time holds
 
-_logger = logging.getLogger(__name__)
-
 
 class StreamRepetitions:
     def __init__(self, source: VideoSource) -> None:
@@ -23,14 +20,12 @@ class StreamRepetitions:
         self._files = FileSegmentMatcher(source.other_history_path) if source.other_history_path else None
         self._recent_frames = collections.deque[tuple[float, bytes]](maxlen=_RECENT_FRAME_COUNT)
         self._is_recording = False
-        self._is_repeating = False
         self._timestamp_s = -math.inf
 
     def start_connection(self, *, is_recording: bool) -> None:
         self._history.start_connection(is_recording=is_recording)
         self._recent_frames.clear()
         self._is_recording = is_recording
-        self._is_repeating = False
         self._timestamp_s = -math.inf
 
     def record_picture(self, live: LivePicture) -> bool:
@@ -48,11 +43,6 @@ class StreamRepetitions:
             is_repeated |= self._files.match_frame(
                 rows, digest, is_keyframe=live.is_entry_point, is_recording=self._is_recording
             )
-        if is_repeated and not self._is_repeating:
-            _logger.warning(
-                "%s repeats frames of an earlier connection or file, which are not released again", self._source
-            )
-        self._is_repeating = is_repeated
         is_repeated |= (live.timestamp_s, digest) in self._recent_frames
         self._recent_frames.append((live.timestamp_s, digest))
         # The next run could not recognise a recording whose digests are not saved.
