@@ -96,6 +96,9 @@ Every server still holds the keys as a Python set, and rewrites its whole file a
 | Edge, coordinator, feed service, MQTT broker | Three random accountants, or all after a poll that none has answered, and two random edges | Each second |
 | Accountant, aggregation helper, or the only edge | One more random server, if none of those has a current statement | With each poll |
 | Operator's or monitor's command | The store, the accountants and two edges, until one replies | Before its calls |
+| Accountant | Every store member | Each second |
+| Aggregation helper | The same accountants as an edge | Each second |
+| Device | Other servers, then its edge | Every one to three minutes |
 | Device | Its edge, then other servers, each after a pause of up to 0.1 s per edge of the fleet | When a server names a newer statement that concerns devices |
 
 A command that signs a statement first asks every server for its statement, for up to 2 s. Once a majority has confirmed the highest one, it waits only 0.2 s for the others, unless that statement precedes the last restore.
