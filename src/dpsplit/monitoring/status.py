@@ -56,7 +56,7 @@ _DISTRICT_FIELDS = (
 _LATE_CAUSES: dict[LocalReason, str] = {
     "link": "the cameras' links delay or lose datagrams",
     "edge": "the edge refuses releases or answers them too late",
-    "board": "the boards are too slow, or the video reaches them late or with gaps",
+    "board": "the video is late, has gaps or repeats earlier frames, or the boards are too slow; see their logs",
 }
 
 
