@@ -9,14 +9,18 @@ from tests.support.camera_description import CAMERA
 
 
 @pytest.mark.parametrize(
-    ("is_standby", "expected_counts"),
-    [(False, [[100, 0, 0], [100, 100, 50], [200, 200, 200]]), (True, [[100, 0, 0], [180, 70, 0], [200, 200, 200]])],
+    ("is_standby", "active_count", "expected_counts"),
+    [
+        (False, 1, [[100, 0, 0], [100, 100, 50], [200, 200, 200]]),
+        (False, 0, [[60, 40, 0], [84, 83, 83], [200, 200, 200]]),
+        (True, 0, [[100, 0, 0], [180, 70, 0], [200, 200, 200]]),
+    ],
 )
-def test_sessions_fill_few_workers_first(is_standby, expected_counts):
+def test_sessions_fill_few_workers_first(is_standby, active_count, expected_counts):
     rank_load = WorkerState.rank_standby_load if is_standby else WorkerState.rank_load
     workers = [WorkerState(None, port) for port in range(3)]
     for worker in workers:
-        worker.apply_report(WorkerReport(max_frame_rate=301 * CAMERA.fps))
+        worker.apply_report(WorkerReport(max_frame_rate=301 * CAMERA.fps, active_session_count=active_count))
     session_counts = []
     for index in range(600):
         worker = min(workers, key=lambda worker: rank_load(worker, CAMERA.fps))

@@ -15,8 +15,10 @@ from dpsplit.protocol.messages import OpenSessionRequest
 # A worker that has stalled for this long gets no new session, and nothing waits for it.
 MAX_STALL_S = 1.5
 # Each busy worker pays the fixed cost of its batches, so one is filled up to this fraction of its capacity before the
-# next gets a session. The capacity may still be an estimate, and a crowded camera costs almost three times that.
+# next gets a session. A crowded camera costs almost three times as much as a usual one.
 _PACKED_UTILIZATION = 1 / 3
+# The same for a worker that serves no release yet. A fleet's start on shared hosts has had half of that estimate.
+_PACKED_IDLE_UTILIZATION = 1 / 5
 # The same for standby sessions, whose heartbeats would wake an idle worker. It is the load if all of them take over.
 _PACKED_TAKEOVER_UTILIZATION = 0.6
 # A worker with more sessions offers no capacity, so that other districts' standbys leave room for its own devices.
@@ -72,7 +74,8 @@ class WorkerState:
 
     def rank_load(self, fps: float) -> float:
         """Return a lower value if this worker suits a new session better: fill few in part, and then all evenly."""
-        return self._rank_frame_rate(self.planned_frame_rate + fps, _PACKED_UTILIZATION)
+        packed_utilization = _PACKED_UTILIZATION if self.report.active_session_count else _PACKED_IDLE_UTILIZATION
+        return self._rank_frame_rate(self.planned_frame_rate + fps, packed_utilization)
 
     def rank_standby_load(self, fps: float) -> float:
         takeover_rate = (len(self.standby_session_ids) + 1) * fps  # it assumes cameras like the new one
