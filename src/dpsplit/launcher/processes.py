@@ -8,6 +8,7 @@ import logging
 import os
 import shutil
 import signal
+import time
 from collections.abc import AsyncIterator, Callable, Container, Iterable, Sequence
 from pathlib import Path
 from typing import Any, NoReturn, Self
@@ -29,6 +30,7 @@ START_TIMEOUT_S = 180
 STOP_TIMEOUT_S = 10
 _MAX_LOG_BYTES = 2**26
 _RESTART_DELAY_S = 1
+_SLOW_START_S = 15  # a server that compiles nothing is then probably blocked, as by a closed store
 _OWN_ROLES = frozenset(SERVER_ROLES) - {Role.AGGREGATION_HELPER}  # another party runs the helper
 # Cameras and servers are separate machines in a deployment. On one machine, thousands of devices would starve a server.
 _DEVICE_NICENESS = 5
@@ -226,13 +228,20 @@ class Launcher:
 
 async def wait_until_all_ready(processes: Sequence[Process], timeout_s: float = START_TIMEOUT_S) -> None:
     """Raise the error of the first process that fails to become ready."""
-
-    def describe_wait() -> str:
-        names = [process.name for process in processes if process.role is Role.EDGE and not process.is_ready]
-        return f"waiting for {', '.join(names)}; {COMPILATION_NOTICE}" if names else ""
-
-    with log_progress(_logger, describe_wait):
+    started_at_s = time.monotonic()
+    with log_progress(_logger, lambda: describe_wait(processes, time.monotonic() - started_at_s)):
         await run_concurrently(*(process.wait_until_ready(timeout_s) for process in processes))
+
+
+def describe_wait(processes: Sequence[Process], elapsed_s: float) -> str:
+    """Name the servers that are not ready, or return an empty string while their wait is normal."""
+    servers = [process for process in processes if process.role is not Role.DEVICE and not process.is_ready]
+    edge_names = [server.name for server in servers if server.role is Role.EDGE]
+    if edge_names:
+        return f"waiting for {', '.join(edge_names)}; {COMPILATION_NOTICE}"
+    if servers and elapsed_s >= _SLOW_START_S:
+        return f"waiting for {', '.join(server.name for server in servers)}; see {servers[0].log_path}"
+    return ""
 
 
 @contextlib.asynccontextmanager
