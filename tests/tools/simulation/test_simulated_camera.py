@@ -81,7 +81,8 @@ async def test_stalled_device_does_not_move_the_capture_schedule(tmp_path, shedd
         assert np.array_equal(frame.pixels, scene.get_frame(round(frame.timestamp_s * 15)))
 
 
-async def test_only_captures_count_as_cpu_time_of_frames(tmp_path, monkeypatch):
+@pytest.mark.parametrize("wait_s", [0, 7])
+async def test_only_captures_count_as_cpu_time_of_frames(tmp_path, monkeypatch, wait_s):
     table, cpu_times_s = FaultTable.create(tmp_path / "table", [Role.DEVICE]), []
     monkeypatch.setattr(time, "thread_time", lambda: sum(cpu_times_s))
     recorder, shedder = ListRecorder(), LoadShedder(table, HOST_FRAME_RATE, NetworkSettings())
@@ -97,10 +98,11 @@ async def test_only_captures_count_as_cpu_time_of_frames(tmp_path, monkeypatch):
     camera = SimulatedCamera(
         scene, recorder, submit_frame, shedder, TimerWheel(0.005), phase_s=0.1, fps=10, slowdown_factor=3
     )
+    camera.get_wait_s = lambda: wait_s * cpu_times_s.count(1)
     await camera.capture_frames(time.monotonic(), 0.6)
     assert table.header.frame_cpu_s == cpu_times_s.count(1)
     assert busy_times_s[0] == 0
-    assert set(busy_times_s[1:]) == {3 * 101}
+    assert set(busy_times_s[1:]) == {3 * (101 + wait_s)}
 
 
 async def test_error_in_a_frame_ends_the_capture(shedder):

@@ -59,10 +59,17 @@ class CpuMeter:
                 kind = self._get_kind(leaders[os.getpgid(member.pid)])
                 times = member.cpu_times()
                 cpu_seconds[kind] += sum(times[:4])
-                wait_s = int(Path(f"/proc/{member.pid}/schedstat").read_text().split()[1]) / 1e9
+                wait_s = read_wait_s(member.pid)
                 is_edge_control = role is Role.EDGE and member.pid in leaders
                 processes[member.pid] = _LiveProcess(kind, times.user + times.system, wait_s, is_edge_control)
         return CpuSample(time.monotonic(), cpu_seconds, _read_core_seconds(), processes)
+
+
+def read_wait_s(process_id: int) -> float:
+    """Return for how long the main thread has been runnable without a core, or 0 if the kernel does not count that."""
+    with contextlib.suppress(FileNotFoundError), Path(f"/proc/{process_id}/schedstat").open("rb", 0) as file:
+        return int(file.read().split()[1]) / 1e9
+    return 0.0
 
 
 def _read_core_seconds() -> dict[str, float]:

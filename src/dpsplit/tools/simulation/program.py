@@ -35,6 +35,7 @@ from dpsplit.protocol.identity import Role
 from dpsplit.tools.simulation import device_memory
 from dpsplit.tools.simulation.approver import run_approver
 from dpsplit.tools.simulation.canary_filter import is_suspect_message
+from dpsplit.tools.simulation.cpu_usage import read_wait_s
 from dpsplit.tools.simulation.fault_table import NO_TRIGGER, FaultTable
 from dpsplit.tools.simulation.fleet import DevicePlan, Fleet
 from dpsplit.tools.simulation.frame_bank import CameraKind, build_frame_bank
@@ -263,6 +264,8 @@ class SimulationProgram:
             camera = SimulatedCamera(
                 scene, recorder, submit_frame, self._shedder, timers, plan.phase_s, plan.fps, slowdown_factor
             )
+            if self._cameras_per_core > 1:  # a host that the hypervisor slows has fewer cores than it counts
+                camera.get_wait_s = functools.partial(read_wait_s, os.getpid())
             return _RunningDevice(runtime, recorder, device.driver, device.run), camera
 
         devices, cameras = zip(*map(create_device, plans), strict=True)

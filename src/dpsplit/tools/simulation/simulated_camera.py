@@ -73,8 +73,8 @@ class SimulatedCamera:
     """Frame n is captured at `phase_s + n / fps`. The scene advances in real time.
 
     A frame is recorded as skipped if the shedder omits it, or if this process stalls until its reply would be late.
-    The device takes its CPU time, multiplied by `slowdown_factor`, as its board's busy time. On a crowded host it then
-    saves work as a slow board does.
+    The device takes its CPU time and that of `get_wait_s`, multiplied by `slowdown_factor`, as its board's busy time.
+    On a crowded host it then saves work as a slow board does.
     """
 
     scene: BankCamera
@@ -85,7 +85,8 @@ class SimulatedCamera:
     phase_s: float
     fps: float
     slowdown_factor: float = 1
-    _cpu_time_s: float | None = None  # of the thread, at the previous frame
+    get_wait_s: Callable[[], float] = lambda: 0.0  # the thread's total wait for a core
+    _busy_time_s: float | None = None  # of the thread, at the previous frame
 
     async def capture_frames(self, start_monotonic_s: float, duration_s: float) -> None:
         """Capture from now until `duration_s`. Frames that were due while no process ran are not this run's."""
@@ -130,8 +131,9 @@ class SimulatedCamera:
         timestamp_s = self.phase_s + index / self.fps
         clip, position = self.scene.clip, self.scene.locate_frame(get_scene_index(timestamp_s))
         start_cpu_time_s = time.thread_time()
-        busy_s = 0 if self._cpu_time_s is None else self.slowdown_factor * (start_cpu_time_s - self._cpu_time_s)
-        self._cpu_time_s = start_cpu_time_s
+        busy_time_s = start_cpu_time_s + self.get_wait_s()
+        busy_s = 0 if self._busy_time_s is None else self.slowdown_factor * (busy_time_s - self._busy_time_s)
+        self._busy_time_s = busy_time_s
         frame = Frame(
             index,
             timestamp_s,
