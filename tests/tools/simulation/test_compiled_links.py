@@ -178,7 +178,6 @@ class Process:
             update_source=None,
             run_update=None,
             model_directory=self.directory,
-            count_result=lambda reason: None,
         )
 
     def _connect_device(self, device):

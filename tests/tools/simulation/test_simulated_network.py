@@ -115,7 +115,7 @@ def test_wall_clock_is_negative_before_the_start_and_follows_skew(tmp_path):
 
 async def test_hosts_share_values_only_with_the_same_secret_and_scenario():
     port, cipher, addresses = next(generate_free_ports()), derive_cipher("secret", b"scenario"), ("first", "second")
-    async with serve_rendezvous(LOOPBACK_HOST, port, cipher) as rendezvous, aiohttp.ClientSession() as session:
+    async with serve_rendezvous(LOOPBACK_HOST, port, cipher, print) as rendezvous, aiohttp.ClientSession() as session:
         first = HostGroup(rendezvous, Placement(addresses, host_index=0))
         second = HostGroup(RemoteRendezvous(session, LOOPBACK_HOST, port, cipher), Placement(addresses, host_index=1))
         values = await asyncio.gather(*(host.broadcast_value("topic", lambda: b"value") for host in (second, first)))

@@ -9,7 +9,9 @@ from pathlib import Path
 
 import numpy as np
 
+from dpsplit.device.frames import Reason
 from dpsplit.protocol.identity import Role
+from dpsplit.tools.simulation.history import INELIGIBLE_REASONS
 
 NO_TRIGGER = -1
 _HEADER_SIZE = 4
@@ -69,9 +71,10 @@ class FaultTable:
         """Return the index of `partition_counts[row]` in `values`."""
         return _HEADER_SIZE + _COLUMN_COUNT * row
 
-    def locate_offloaded_count(self, row: int) -> int:
-        """Return the index of `offloaded_counts[row]` in `values`."""
-        return _HEADER_SIZE + _COLUMN_COUNT * row + _OFFLOADED_COLUMN
+    def locate_result_count(self, row: int, reason: Reason | None) -> int:
+        """Return the index in `values` of the row's offloaded, local or ineligible count."""
+        offset = 0 if reason is None else 2 if reason in INELIGIBLE_REASONS else 1
+        return _HEADER_SIZE + _COLUMN_COUNT * row + _OFFLOADED_COLUMN + offset
 
     def get_time_s(self) -> float:
         """Return the scenario's time, which no fault affects."""

@@ -1,6 +1,7 @@
 """Latency, rate limits, partitions and losses, applied at the client's end of each link."""
 
 import asyncio
+import functools
 import math
 import time
 from collections.abc import Awaitable, Callable, Mapping
@@ -55,6 +56,33 @@ async def wait_until_linked(table: FaultTable, row: int, peer_row: int) -> None:
     """A partition holds a stream's bytes, as TCP does, and they arrive when it ends."""
     while table.is_link_cut(row, peer_row):  # noqa: ASYNC110 (another process writes the table)
         await asyncio.sleep(_RETRANSMISSION_INTERVAL_S)
+
+
+class _PartitionWatch:
+    """Polls the table once for all calls of a process. Each of its hundreds of searching devices has several."""
+
+    def __init__(self, table: FaultTable, row: int) -> None:
+        self._table = table
+        self._row = row
+        self._has_ended: asyncio.Event | None = None
+
+    async def wait_for_end(self) -> None:
+        """Return once the process is not cut from every other one."""
+        if self._has_ended is None and self._table.partition_counts[self._row]:
+            self._has_ended = asyncio.Event()
+            self._poll_table(self._has_ended)
+        if self._has_ended:
+            await self._has_ended.wait()
+
+    def _poll_table(self, has_ended: asyncio.Event) -> None:
+        if self._table.partition_counts[self._row]:
+            asyncio.get_running_loop().call_later(_STALL_POLL_INTERVAL_S, self._poll_table, has_ended)
+        else:
+            self._has_ended = None
+            has_ended.set()
+
+
+_get_partition_watch = functools.cache(_PartitionWatch)
 
 
 class _MovableDatagramChannel(DatagramChannel):
@@ -114,8 +142,12 @@ class SimulatedNetwork(Network):
             await self._wait_for_round_trip(server_row)
         if delay_s := self.queue_bytes(server_row, len(request), is_request=True):
             await asyncio.sleep(delay_s)
-        while self._is_request_held(server_row, uses_datagrams=uses_datagrams):  # noqa: ASYNC110 (a shared table)
-            await asyncio.sleep(_RETRANSMISSION_INTERVAL_S)
+        sent_at_s = time.monotonic()
+        while self._is_request_held(server_row, uses_datagrams=uses_datagrams):
+            await _get_partition_watch(self.table, self.row).wait_for_end()
+            await asyncio.sleep(
+                _RETRANSMISSION_INTERVAL_S - (time.monotonic() - sent_at_s) % _RETRANSMISSION_INTERVAL_S
+            )
         try:
             response = await send()
         except DpsplitError:
@@ -185,11 +217,12 @@ class SimulatedNetwork(Network):
             await asyncio.sleep(delay_s)
 
     def _is_request_held(self, server_row: int, *, uses_datagrams: bool) -> bool:
+        if self.table.is_link_cut(self.row, server_row):
+            return True
         columns = [self.table.request_drop_counts, self.table.stall_counts]
         if uses_datagrams:
             columns.append(self.table.datagram_drop_counts)
-        has_fault = any(self.sum_faults(column, server_row) for column in columns)
-        return has_fault or self.table.is_link_cut(self.row, server_row)
+        return any(self.sum_faults(column, server_row) for column in columns)
 
     async def _wait_for_reply(self, server_row: int) -> None:
         if self.sum_faults(self.table.drop_counts, server_row):

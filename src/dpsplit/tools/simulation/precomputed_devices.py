@@ -11,7 +11,6 @@ import hashlib
 import logging
 import math
 import time
-from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -148,8 +147,10 @@ class PrecomputedDevice(FlatObject):
     held_statement_number: int  # the device has reported it, and needs no fetch for it
     control_time_s: float  # when the latest input from a procedure call came; no later slot may precede it
     _table_values: Floats
-    _offloaded_count_index: int
-    _offloaded_reason_index: int
+    # The latest result's reason, with its index in the history and that of its count in `_table_values`.
+    _reason: Reason | None
+    _reason_index: int
+    _count_index: int
     _model_prefix: Annotated[int, ctypes.c_uint64]
     # Of the frames that await a result, by frame index modulo the length.
     _capture_times_s: Floats
@@ -175,7 +176,6 @@ class PrecomputedDevice(FlatObject):
         update_source: UpdateSource,
         run_update: UpdateRunner,
         model_directory: Path,
-        count_result: Callable[[Reason | None], None],
     ) -> None:
         self.plan = plan
         self.recorder = recorder
@@ -194,12 +194,11 @@ class PrecomputedDevice(FlatObject):
         self._routed_sessions: tuple[object, object] = (None, None)
         self._table = table
         self._table_values = table.values
-        self._offloaded_count_index = table.locate_offloaded_count(row)
-        self._offloaded_reason_index = recorder.index_reason(None)
+        self._row = row
+        self._change_reason(None)
         self._has_labels = has_labels
         self._update_source = update_source
         self._run_update = run_update
-        self._count_result = count_result
         self._capture_times_s = np.zeros(2 + math.ceil(plan.fps * DEADLINE_MS / 1000))
         self._capture_model_prefixes = np.zeros(len(self._capture_times_s), np.uint64)
         self._training_frames: list[TrainingFrame] = []
@@ -253,9 +252,9 @@ class PrecomputedDevice(FlatObject):
         if reply is not None and latency_ms > DEADLINE_MS:
             reason = Reason.TIMEOUT
             reply = None
-        if reason is None:
-            self._table_values[self._offloaded_count_index] += 1
-        reason_index = self._offloaded_reason_index if reason is None else self._count_reason(reason)
+        if reason is not self._reason:
+            self._change_reason(reason)
+        self._table_values[self._count_index] += 1
         self.writer.append_result(
             now_s,
             outcome.frame_index,
@@ -263,15 +262,16 @@ class PrecomputedDevice(FlatObject):
             0 if outcome.model_version is None else int(outcome.model_version),
             self._capture_model_prefixes[index],
             latency_ms,
-            reason_index,
+            self._reason_index,
             reply,
             reply is not None,
         )
 
     @interpret_function
-    def _count_reason(self, reason: Reason) -> int:
-        self._count_result(reason)
-        return self.recorder.index_reason(reason)
+    def _change_reason(self, reason: Reason | None) -> None:
+        self._reason = reason
+        self._reason_index = self.recorder.index_reason(reason)
+        self._count_index = self._table.locate_result_count(self._row, reason)
 
     @interpret_function
     def perform_action(self, action: Action, now_s: float) -> None:

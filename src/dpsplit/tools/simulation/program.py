@@ -24,7 +24,7 @@ from dpsplit.detector.model import load_initial_model
 from dpsplit.detector.view import CameraView
 from dpsplit.device.camera.network_selector import NetworkSelector
 from dpsplit.device.device import Device
-from dpsplit.device.frames import Camera, DetectionResult, Frame, Reason
+from dpsplit.device.frames import Camera, DetectionResult, Frame
 from dpsplit.device.link.budget import STEADY_AGE_S
 from dpsplit.device.link.driver import Driver
 from dpsplit.device.training.training_data import UpdateSource
@@ -39,7 +39,6 @@ from dpsplit.tools.simulation.cpu_usage import read_wait_s
 from dpsplit.tools.simulation.fault_table import NO_TRIGGER, FaultTable
 from dpsplit.tools.simulation.fleet import DevicePlan, Fleet
 from dpsplit.tools.simulation.frame_bank import CameraKind, build_frame_bank
-from dpsplit.tools.simulation.history import INELIGIBLE_REASONS
 from dpsplit.tools.simulation.layout import Layout, assign_rows
 from dpsplit.tools.simulation.link_delay import LinkDelay
 from dpsplit.tools.simulation.link_runner import LinkRunner, choose_max_lag_s, compile_kernels
@@ -229,7 +228,6 @@ class SimulationProgram:
         os.nice(self._full_device_niceness)
         timers = TimerWheel(MIN_RESOLUTION_S, offset_s=random.uniform(0, MIN_RESOLUTION_S))
         slowdown_factor = self._cameras_per_core / len(plans)  # each device sees the CPU time of the whole process
-        count_result = self._build_result_counter(row)
 
         def create_device(plan: DevicePlan) -> tuple[_RunningDevice, SimulatedCamera]:
             recorder = Recorder(self._layout.history_directory, Role.DEVICE, plan.device_id)
@@ -240,7 +238,7 @@ class SimulationProgram:
 
             def record_result(result: DetectionResult) -> None:
                 recorder.record_result(result)
-                count_result(result.reason)
+                self._table.values[self._table.locate_result_count(row, result.reason)] += 1
 
             def submit_frame(frame: Frame) -> None:
                 device.submit_frame(frame if self._scenario.fleet.has_labels else frame._replace(labels=None))
@@ -279,7 +277,6 @@ class SimulationProgram:
         timers = TimerWheel(MIN_RESOLUTION_S)
         shared_socket = SharedSocket(math.ceil(len(plans) * (2 + plans[0].fps * _MAX_HELD_REPLY_S)))
         clock = EventClock(len(plans))
-        count_result = self._build_result_counter(row)
         camera = Camera(view=CameraView(fps=plans[0].fps, warp_secret=b"unused"))
         update_source = UpdateSource(self._graphs, None, camera.view.letterbox)
         devices = []
@@ -322,7 +319,6 @@ class SimulationProgram:
                 update_source=update_source,
                 run_update=functools.partial(self._trainer_pool.compute_update, plan.index, scene.clip_index),
                 model_directory=self._model_directory,
-                count_result=count_result,
             )
             devices.append(device)
         max_lag_s = choose_max_lag_s(self._scenario.network, len(plans) * plans[0].fps)
@@ -339,17 +335,6 @@ class SimulationProgram:
             services=[lambda: runner.run_batches(*schedule)],
             prepare_frames=clock.cache_lines.use_huge_pages if len(plans) >= _MIN_HUGE_PAGE_DEVICE_COUNT else None,
         )
-
-    def _build_result_counter(self, row: int) -> Callable[[Reason | None], None]:
-        counts = {None: self._table.offloaded_counts} | {
-            reason: self._table.ineligible_counts if reason in INELIGIBLE_REASONS else self._table.local_counts
-            for reason in Reason
-        }
-
-        def count_result(reason: Reason | None) -> None:
-            counts[reason][row] += 1
-
-        return count_result
 
     async def _run_devices(
         self,
