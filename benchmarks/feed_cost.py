@@ -84,6 +84,7 @@ EDGE_GC_THRESHOLD = 50_000  # as in an edge's control process
 PARTITION_CAMERA_COUNT = 50_000
 BURST_INTERVAL_S = 6
 LINE_CHANGE_COUNT = 5
+MAX_FINAL_QUERY_COUNT = 5
 MAX_CAMERA_CROSSINGS_PER_S = 10
 SESSION_DURATION_S = 60
 TAKEOVER_DURATION_S = 6
@@ -514,6 +515,7 @@ async def measure_fleet(directory: Path, options: argparse.Namespace, metrics: d
         ]
         metrics["drain"] = await measure_drain(room, device_ids) | {"cpu_s": round(measure_cpu_s(service))}
         print(json.dumps(metrics), file=sys.stderr)
+        await asyncio.sleep(options.warm_up)
         async with subscribe_to_topic(room, "dpsplit/crossings/+", decode_payload=describe_message) as (_, messages):
             edges = [psutil.Process(process.pid) for process in processes]
             start_edge_cpu_s = measure_cpu_s(edges)
@@ -534,9 +536,15 @@ async def measure_fleet(directory: Path, options: argparse.Namespace, metrics: d
         metrics["load_average"] = round(os.getloadavg()[0])
         await asyncio.to_thread(barrier.wait)
         totals = {name: total for _ in processes for name, total in (await asyncio.to_thread(results.get)).items()}
-        await asyncio.sleep(3)
-        start_s = time.monotonic()
-        metrics["wrong_camera_count"] = await count_wrong_cameras(room, totals, start_minute - options.backlog_minutes)
+        metrics["wrong_camera_counts"] = []
+        for _ in range(MAX_FINAL_QUERY_COUNT):  # on a saturated machine, the edges' last reports are late
+            await asyncio.sleep(3)
+            start_s = time.monotonic()
+            wrong_count = await count_wrong_cameras(room, totals, start_minute - options.backlog_minutes)
+            metrics["wrong_camera_counts"].append(wrong_count)
+            if not wrong_count:
+                break
+        metrics["wrong_camera_count"] = wrong_count
         metrics |= {"fleet_query_s": round(time.monotonic() - start_s, 1), "crossing_count": sum(totals.values())}
         for process in processes:
             process.kill()
@@ -551,6 +559,7 @@ def main() -> None:
     parser.add_argument("--crossings-per-s", type=float, default=21_000)
     parser.add_argument("--backlog-minutes", type=int, default=60, choices=range(61), metavar="0..60")
     parser.add_argument("--duration", type=float, default=120, help="seconds of queries; 0 only enrolls")
+    parser.add_argument("--warm-up", type=float, default=0, help="seconds under load between the start and the queries")
     parser.add_argument("--partitions", type=int, help=f"default: one per {PARTITION_CAMERA_COUNT:,} cameras")
     parser.add_argument("--replicas", type=int, default=1, help="of each partition; the costs are those of the first")
     parser.add_argument("--burst-queries", type=int, default=0, help=f"simultaneous ones, every {BURST_INTERVAL_S} s")

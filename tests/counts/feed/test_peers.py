@@ -121,6 +121,19 @@ async def test_a_service_with_many_edges_lets_them_hold_its_polls_and_never_answ
             assert await retry_unavailable(lambda: count_crossings_at(room, first)) == expected_count
 
 
+async def test_a_service_with_many_edges_answers_while_its_poll_of_one_hangs(room, monkeypatch):
+    monkeypatch.setattr(catch_up, "_MAX_QUERIED_EDGE_COUNT", 0)
+    monkeypatch.setattr(catch_up, "_POLL_LIMITS", (2**16, 600))
+    network = CutNetwork()
+    first, second = room.configuration.feed_services
+    async with run_first_service(room, network), room.run_scripted_edge() as worker:
+        network.held_names = {"edge-1"}
+        for expected_count in 1, 2:
+            worker.add_frames(WALK)
+            await poll_until(lambda: retry_unavailable(lambda: count_crossings_at(room, second)), expected_count.__eq__)
+            assert await retry_unavailable(lambda: count_crossings_at(room, first)) == expected_count
+
+
 async def test_a_client_completes_the_answers_of_a_service_that_reaches_neither_one_edge_nor_its_peer(
     room, monkeypatch
 ):

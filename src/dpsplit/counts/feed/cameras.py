@@ -35,6 +35,7 @@ _SAVE_STEP_CAMERA_COUNT = 2000  # per call of `update_alerts`
 _SWEEP_DURATION_S = LIVENESS_INTERVAL_S - 1
 _MIN_SWEEP_CAMERA_COUNT = 2000  # per call of `update_alerts`
 _REPORT_WAIT_S = LIVENESS_INTERVAL_S + 2  # within which the edges report every camera
+_LOOKUP_COST_FACTOR = 4  # of a camera by its name, against a pass over the table in its own order
 _DAY_S = 86400
 _STATE_PREFIX = "state:"  # of a search word that selects exactly one state
 _STOPPED_KINDS: tuple[AlertKind, ...] = ("silent", "exhausted", "closed", "outdated")  # any release ends these
@@ -430,13 +431,15 @@ class CameraTable:
         known_values = states | edge_words | self._profile_words | {kind for _, kind in alerts}
         values = {word} if word in known_values else {value for value in known_values if word in value}
         matching_ids = {name for name, kind in alerts if kind in values}
+        is_pass_faster = _LOOKUP_COST_FACTOR * len(device_ids) > len(cameras)
+        items = (cameras if is_pass_faster else {name: cameras[name] for name in device_ids}).items()
         if values & states:
-            matching_ids.update(name for name in device_ids if cameras[name].state in values)
+            matching_ids.update([name for name, camera in items if camera.state in values])
         if values & edge_words:
             edge_names = {name for name in self._edge_names if name.casefold() in values}
-            matching_ids.update(name for name in device_ids if cameras[name].record.edge in edge_names)
+            matching_ids.update([name for name, camera in items if camera.record.edge in edge_names])
         if values & self._profile_words:
-            matching_ids.update(name for name in device_ids if _has_settings(cameras[name].account, values))
+            matching_ids.update([name for name, camera in items if _has_settings(camera.account, values)])
         return [name for name in device_ids if name in matching_ids or word in name.casefold()]
 
     def _set_alerts(

@@ -248,10 +248,8 @@ class CatchUp:
         await self.wait_for_start()
         for peer in peers:
             peer.is_queried.set()
-        if self._has_regular_polls():
-            await wait_with_timeout(self._wait_until(lambda: self._are_settled(peers, start_s)), _MAX_START_WAIT_S)
-            if all(peer.read_at_s >= start_s for peer in peers):  # whatever a peer has returned is stored here
-                return
+        if await self._wait_for_regular_polls(start_s):
+            return
         timeout_s = _MAX_EDGE_WAIT_S if peers else _MAX_QUERY_DELAY_S
         is_current = await wait_with_timeout(self._wait_for_servers(edges, start_s), timeout_s)
         if peers and not (is_current and await self._wait_for_copies(start_s)):
@@ -259,12 +257,19 @@ class CatchUp:
         if peers and not any(server.is_reachable for server in (*edges, *peers)):
             raise UnavailableError("the feed service reaches no edge and no other service, so its counts may be old")
 
-    def _has_regular_polls(self) -> bool:
-        """Return whether a large fleet's counts are current without a further poll of every edge."""
-        now_s = time.monotonic()
-        return len(self._edges) > _MAX_QUERIED_EDGE_COUNT and all(
-            now_s < edge.overdue_at_s and not edge.remaining_count for edge in self._edges.values()
-        )
+    async def _wait_for_regular_polls(self, start_s: float) -> bool:
+        """Return whether a large fleet's counts are current without a further poll of every edge.
+
+        Some edge of many is nearly always late. It gets a short time, after which its last seconds appear as missing.
+        """
+        if len(self._edges) <= _MAX_QUERIED_EDGE_COUNT or self.count_remaining_reports():
+            return False
+        peers = self._peers.values()
+        late_edges = [edge for edge in self._edges.values() if edge.overdue_at_s <= start_s]
+        await wait_with_timeout(self._wait_for_servers(late_edges, start_s), _MAX_QUERY_DELAY_S)
+        await wait_with_timeout(self._wait_until(lambda: self._are_settled(peers, start_s)), _MAX_START_WAIT_S)
+        has_counts_of_peers = all(peer.read_at_s >= start_s for peer in peers)
+        return has_counts_of_peers and not self.count_remaining_reports()
 
     async def _wait_for_minutes(self, start_minute: int, end_minute: int, *, is_immediate: bool) -> bool:
         """Return True during a backlog that lies after these minutes, once no reachable peer has more of them.

@@ -427,6 +427,8 @@ class _FeedService:
         )
         if alerts:
             await self._setups.read_setups()
+        elif len(changed_ids) == 1:  # an import of many would be read again after each of its pages
+            self._setups.has_changes.set()
         return changed_ids
 
     async def _read_database(

@@ -12,7 +12,7 @@ import time
 from typing import NoReturn
 
 from dpsplit.common.errors import DpsplitError, UnavailableError
-from dpsplit.common.tasks import run_concurrently
+from dpsplit.common.tasks import run_concurrently, wait_with_timeout
 from dpsplit.counts.feed.action_copies import ActionCopies, read_probe_keys
 from dpsplit.counts.feed.camera_setups import (
     CAMERA_PREFIX,
@@ -52,6 +52,7 @@ class SetupFollower:
         self.read_count, self._read_at_s = 0, -math.inf  # the monotonic time at which the last successful read began
         self._copy_time_s: float | None = None  # the wall time of the saved layouts, once they are loaded
         self.is_first_read_done = asyncio.Event()  # also if it has failed
+        self.has_changes = asyncio.Event()  # which this service has written since the last read began
 
     async def run_forever(self) -> None:
         copies = ActionCopies(self._store, self._thread, self._service_name)
@@ -59,6 +60,7 @@ class SetupFollower:
 
     async def _follow_setups(self) -> NoReturn:
         while True:
+            self.has_changes.clear()
             try:
                 await self.read_setups(can_defer=True)
                 with contextlib.suppress(UnavailableError):  # a full store refuses writes, and its reads are current
@@ -74,7 +76,7 @@ class SetupFollower:
             with contextlib.suppress(UnavailableError):  # a full disk keeps no line from the edges
                 while self._unsaved_setups:
                     await self._save_setups()
-            await asyncio.sleep(_POLL_INTERVAL_S)
+            await wait_with_timeout(self.has_changes.wait(), _POLL_INTERVAL_S)
 
     async def read_setups(self, *, can_defer: bool = False) -> dict[str, CameraSetup]:
         """Return the current setups of the partition. With `can_defer`, a read of all may be left to a later call."""
