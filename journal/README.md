@@ -226,6 +226,7 @@ Each is a record of the commit that it examined. The newest come first.
 - [Review of the decoy release](decoy-release-review.md)
 - [Independent reviews of privacy](independent-privacy-review.md)
 - [Installing and upgrading from the documents alone](install-and-upgrade-walkthrough.md)
+- [The upgrade from 0.3 to 0.4](upgrade-to-0.4.md)
 - [Real deployments under faults](deployment-under-faults.md)
 - [Review of the norm proof, of L1, L3 and L5, and of partial failures](norm-proof-and-failure-review.md)
 - [Review of the feature guarantee](feature-bound-review.md)

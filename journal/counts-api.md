@@ -24,7 +24,7 @@ One class, `CountReport`, gives the rows to the command, the API and the page.
 
 - Schemathesis 4.32 passed 1,352 generated requests. Its check that every schema-valid request succeeds was off, because a well-formed name can be unenrolled. Its first run showed that the schema allowed empty names.
 - 28 hostile queries found one status 500: Monrovia's offset had seconds until 1972, so no whole minute was its midnight. They also showed that an unescaped `+01:00` arrives as a space, which is now read.
-- pandas 3.1 reads both formats in a test. Grafana was not run. pandas also reads the cells in a test.
+- pandas 3.1 reads both formats in a test. Grafana was not run: Debian 12 has no package of it, and we found none in conda-forge. pandas also reads the cells in a test.
 - The privacy report stated only the minutes' retention, which the hourly sums had made untrue.
 
 With 40,000 cameras, on two loaded cores for all servers and Chromium, the map appeared after 1.0 s and took 25 ms per frame while it moved. Totals by district took 1.9 s for today and 3.4 s for a week, by 10,000 sites 7.7 s, and by camera 21 s.

@@ -53,7 +53,7 @@ That much Python in the service would delay the edges' reports, so child process
 - **A wrong guess:** that a damaged file matters only after its minutes have expired. A service that had lost its database but kept its files answered with missing time, although its peer had the sums. Any damaged file now makes the client ask the other replicas.
 - **Means add exactly.** Each minute's occupancy is rounded to 1/1024 s, so the tests can require equal answers from files and minutes, not close ones.
 - **A silent camera must count as missing.** A bus without lines had no row on a day without reports, so its route's missing time was too low.
-- **Zones with half hours.** Quarter-hour columns would serve every zone, at four times the cost for all. A service instead divides its hours where its own zone's begin. Other such zones stay right while the minutes last, and are slow (bug 1160).
+- **Zones with half hours.** Quarter-hour columns would serve every zone, at four times the cost for all. A service instead divides its hours where its own zone's begin. Other such zones stay right while the minutes last, and are slow (bug 1160). Two further designs were weighed and not built. Dividing only the hours in which some zone's day begins concerns 13 of 24, which doubles every deployment's files and still serves only days. Learning the zone from queries would let one `--since 08:30` rewrite 90 days.
 
 ## The result
 

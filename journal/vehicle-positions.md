@@ -11,9 +11,21 @@ A bus's camera counts cyclists by the minute, and nothing said where. Every oper
 | The device sends its position | It needs a receiver on each board, and adds a channel that the privacy argument does not cover. Not built. |
 | Positions in the feed services | They would need replication, partition moves, backups and retention, for data of which the operator keeps the original. A vehicle's cameras also hash to different partitions. Not built. |
 | A CSV file as an option of each query | A month has 3 GB, and takes a minute to parse. The page and the API could not use it. |
-| **An import on the monitor's machine, and a join in the client** | Chosen. No server learns a position, and a lost file is imported again. |
+| **An import on the monitor's machine, and a join in the client** | Chosen. No server learns a position. |
 
 A day is one uncompressed NumPy archive. Parquet would be a third of the size, but DuckDB answers wrongly after a bit flip ([hourly-sums.md](hourly-sums.md)), and a ZIP file has a CRC-32.
+
+## Backups
+
+We had assumed that the operator keeps the original files. A location system keeps a few weeks, and positions cannot be recomputed, so `dpsplit backup` now holds the days of its own machine. With `--base`, it leaves out a day whose SHA-256 digest is unchanged.
+
+| A restore | Verdict |
+| --- | --- |
+| Replaces each day | It would undo later imports. |
+| Fills only missing days | A machine that imported an hour after losing its disk would lose the rest of that day. |
+| **Merges, and a stored position wins** | Chosen. Positions that were deleted after the backup return. |
+
+Positions on another machine than the operator's are in no backup.
 
 ## What a minute can say
 
@@ -33,7 +45,8 @@ Thirty times the data hardly helps, so the error is blur and not chance. The def
 - DuckDB's cast to `TIMESTAMP` ignores both `+01:00` and `PM` in silence, and reads `01-02-27` as the year 1. Its cast to `TIMESTAMPTZ` refuses ` +0100`. So SQL only cuts off the seconds, and Python parses the distinct minutes, of which a month has 43,200.
 - A wrong time zone would put every count in a wrong cell, and nothing could show it. So a time without an offset is an error without `--time-zone`. The hour that autumn repeats is skipped and counted.
 - A spreadsheet that saves a file again drops the seconds. That shows as distant positions in one second, and is refused above 5% of the rows.
-- Of 75 generated variants of a sample, 56 read like the original, and 4 more differed by one row that was reported as skipped. 13 were refused with their cause, such as an ambiguous date. Two ordinary forms are refused too: mixed line ends, and a line of spaces. DuckDB's lenient mode reads both, but after an unclosed quote it drops all later rows in silence, so we kept the strict one.
+- Of 75 generated variants of a sample, 56 read like the original, and 4 more differed by one row that was reported as skipped. 13 were refused with their cause, such as an ambiguous date. DuckDB's strict mode refuses two ordinary forms: mixed line ends, and a line of spaces. Its lenient mode reads both, but after an unclosed quote it drops all later rows in silence. So a refused file is read once more from a copy with plain line ends.
+- A review with 73 variants of another sample, with local times, found no silent misreading and only those two refusals.
 
 ## Time
 
