@@ -124,10 +124,28 @@ async def test_a_service_with_many_edges_lets_them_hold_its_polls_and_never_answ
 async def test_a_service_with_many_edges_answers_while_its_poll_of_one_hangs(room, monkeypatch):
     monkeypatch.setattr(catch_up, "_MAX_QUERIED_EDGE_COUNT", 0)
     monkeypatch.setattr(catch_up, "_POLL_LIMITS", (2**16, 600))
-    network = CutNetwork()
     first, second = room.configuration.feed_services
-    async with run_first_service(room, network), room.run_scripted_edge() as worker:
-        network.held_names = {"edge-1"}
+    is_poll_held = asyncio.Event()
+    answered_callers = []
+
+    def wrap_handler(handler):
+        async def handle_call(caller, request):
+            if caller.name == first.name and first.name in answered_callers:
+                is_poll_held.set()
+                await asyncio.Event().wait()
+            response = await handler(caller, request)
+            answered_callers.append(caller.name)
+            return msgspec.structs.replace(response, reports=[], remaining_count=0)
+
+        return handle_call
+
+    async with (
+        run_first_service(room, CutNetwork()),
+        room.run_scripted_edge() as worker,
+        room.run_scripted_edge("edge-1", ScriptedWorker(("other",)), has_layout=False, wrap_handler=wrap_handler),
+    ):
+        await is_poll_held.wait()
+        await asyncio.sleep(2)  # after which that poll is overdue
         for expected_count in 1, 2:
             worker.add_frames(WALK)
             await poll_until(lambda: retry_unavailable(lambda: count_crossings_at(room, second)), expected_count.__eq__)
