@@ -47,7 +47,6 @@ _MAX_START_CPU_S = 0.2  # of one device and its servers
 _DEVICE_STOP_TIMEOUT_S = 120
 _LAST_RESULT_DELAY_S = 0.5
 _STATE_INTERVAL_S = 2
-_MAX_ENROLLING_HOST_COUNT = 12  # 22 imports at once have succeeded, and 62 have overloaded the store
 _LEADER_POLL_INTERVAL_S = 0.2
 # In a deployment, these servers take no core from a frame. Here they yield to the frames, unless those alone could
 # fill the host and starve them (journal/other-districts-rate.md).
@@ -169,7 +168,6 @@ class Host:
         authority = Authority(self._layout.deployment_directory / AUTHORITY_DIRECTORY_NAME)
         plans = {each.device_id: build_budget_plan(self._scenario, self._configuration, each) for each in self._devices}
         self._display.print_message(f"enrolling and starting {len(plans)} devices")
-        await self._hosts.wait_for_turn("enrolled", concurrency=_MAX_ENROLLING_HOST_COUNT)
         await enroll_local_devices(self._operator, authority, plans)
         await self._feed_observer.set_layouts()
         if self._is_distributed:

@@ -206,14 +206,6 @@ class HostGroup:
             if time.monotonic() > deadline_s:
                 raise DpsplitError(f"the hosts {addresses} did not report {topic!r} within {timeout_s:g} s")
 
-    async def wait_for_turn(self, topic: str, *, concurrency: int) -> None:
-        """Let hosts proceed in the order of their indexes, with at most `concurrency` yet to publish `topic`."""
-        min_count = self.host_index + 1 - concurrency
-        deadline_s = time.monotonic() + HOST_TIMEOUT_S
-        while len(await self.get_values(topic, min_count)) < min_count:
-            if time.monotonic() > deadline_s:
-                raise DpsplitError(f"fewer than {min_count} hosts reported {topic!r} within {HOST_TIMEOUT_S} s")
-
     async def synchronize_hosts(self, topic: str) -> None:
         await self.publish_value(topic)
         await self.wait_for_all_values(topic)
