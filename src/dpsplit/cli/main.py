@@ -1,5 +1,6 @@
 """The command table, and the mapping from errors to exit statuses."""
 
+import gc
 import io
 import os
 import sys
@@ -130,3 +131,5 @@ def main() -> None:
         sys.exit(2 if isinstance(error, InvalidInputError) else 1)
     except ModuleNotFoundError as error:  # deploy/device-requirements.txt omits the servers' dependencies
         sys.exit(f"error: this command needs the module {error.name}: run `pip install .` in a checkout")
+    finally:
+        gc.freeze()  # the interpreter's last collections would take a sixth of a short command's time
