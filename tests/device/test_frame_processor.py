@@ -121,15 +121,6 @@ def test_only_a_rare_keyframe_with_little_time_is_deferred(remaining_s, keyframe
     assert list_skipped_indexes(0.025, remaining_s, keyframe_interval) == expected_indexes
 
 
-@pytest.mark.parametrize(("max_delay_s", "expected_verdict"), [(0.01, Verdict.DETECT), (-0.01, Verdict.DEFER)])
-def test_keyframe_on_a_shared_core_is_deferred_only_if_it_would_miss_its_slot(max_delay_s, expected_verdict):
-    pacer = NetworkPacer(is_core_shared=True)
-    verdicts = [
-        pacer.judge_frame(index / 15, 0, remaining_s=max_delay_s, is_keyframe=index == 9) for index in range(10)
-    ]
-    assert verdicts[-1] is expected_verdict
-
-
 def test_deferred_keyframe_and_its_successor_get_the_boxes_of_the_network():
     def list_boxes(max_delay_s):
         processor, boxes, deferred_indexes = build_processor(), [], []

@@ -50,6 +50,7 @@ _DECODING_ALLOWANCE_PER_PIXEL_S = 1e-8
 _MIN_GAP_S = 1.0  # after which the slots are sent before the frame is detected
 _MIN_CALL_LEAD_S = 0.036  # from a call of the Python interface to its slot
 _MAX_CALL_LEAD_S = 0.1
+_MAX_PAUSE_FRACTION = 0.6  # of a period, from a capture to its deferred network
 
 # Only the board can name this cause: a repetition depends on the pixels, so its release is that of a missed slot.
 _REPEATED_FRAMES_MESSAGE = (
@@ -110,9 +111,7 @@ class CameraDevice:
             selector = NetworkSelector(
                 large_time_s=self._work_s / 2, fps=camera.view.fps, cameras_per_core=camera.cameras_per_core
             )
-        self._processor = FrameProcessor(
-            detector, log_prefix, selector, has_one_core=count_cores() == 1, is_core_shared=camera.cameras_per_core > 1
-        )
+        self._processor = FrameProcessor(detector, log_prefix, selector, has_one_core=count_cores() == 1)
         self._model_work = ModelWork(self._processor, graphs, camera, lambda message: self._send_message(message))
         self._call_lead_s = min(max(_MIN_CALL_LEAD_S, self._work_s), _MAX_CALL_LEAD_S)
         self._hold_time_s = self._call_lead_s / 4 if camera.awaits_results else 0
@@ -218,6 +217,9 @@ class CameraDevice:
         processed = self._processor.process_frame(frame, slot_number)
         self._call_in_loop(self._pass_frame, processed)
         if processed.is_deferred:
+            if self._camera.cameras_per_core > 1:  # the other cameras' keyframes may still have to reach their slots
+                pause_s = min(self._timing.max_wait_s, _MAX_PAUSE_FRACTION / self._camera.view.fps)
+                time.sleep(max(frame.captured_at_s + pause_s - time.monotonic(), 0))
             self._call_in_loop(self._results.replace_frame, self._processor.detect_deferred_frame(processed))
 
     def _call_in_loop(self, function: Callable[..., None], *arguments: object) -> None:

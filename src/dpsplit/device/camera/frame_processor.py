@@ -52,10 +52,9 @@ class FrameProcessor:
         selector: NetworkSelector | None = None,
         *,
         has_one_core: bool = False,
-        is_core_shared: bool = False,
     ) -> None:
         self.detector = detector
-        self._pacer = NetworkPacer(has_one_core=has_one_core, is_core_shared=is_core_shared)
+        self._pacer = NetworkPacer(has_one_core=has_one_core)
         self.max_delay_s = math.inf  # from a live frame's capture to its cells, if its reply is to be on time
         self._selector = selector
         self._log_prefix = log_prefix

@@ -41,15 +41,13 @@ class NetworkPacer:
 
     A frame that would miss its slot skips the network too, but only while the bucket is not full, so a slow link alone
     never causes that. A keyframe takes longer to arrive and to decode than the others, and all slots wait equally long.
-    So its release precedes its network when little of the deadline is left. With `is_core_shared`, that would delay
-    other cameras, so it happens only if the keyframe would miss its slot.
+    So its release precedes its network when little of the deadline is left.
 
     A board with an empty bucket has little time to catch up after decoding a keyframe, and every frame in that backlog
     would miss its slot. It drops the first ones, which have missed theirs already.
     """
 
-    def __init__(self, *, has_one_core: bool = False, is_core_shared: bool = False) -> None:
-        self._min_keyframe_spare_s = 0 if is_core_shared else MIN_SPARE_S
+    def __init__(self, *, has_one_core: bool = False) -> None:
         self._max_link_time_s = _MAX_LINK_TIME_S if has_one_core else 0
         self._credit_s = _MAX_CREDIT_S
         self._timestamp_s = -math.inf
@@ -102,6 +100,6 @@ class NetworkPacer:
             return Verdict.DETECT if is_due else Verdict.SKIP_OVERLOADED
         if self._credit_s < _MAX_CREDIT_S and spare_s < 0:
             return Verdict.SKIP_LATE
-        if is_keyframe and self._detected_count >= _MIN_KEYFRAME_DISTANCE and spare_s < self._min_keyframe_spare_s:
+        if is_keyframe and self._detected_count >= _MIN_KEYFRAME_DISTANCE and spare_s < MIN_SPARE_S:
             return Verdict.DEFER
         return Verdict.DETECT
