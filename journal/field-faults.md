@@ -17,3 +17,12 @@ Each of these repeated at 2e39289c. [Datagram sessions](datagram-sessions.md) ha
 | A refused save looked saved | A reopened view drew the draft without its error | It draws both, says "Saving" or "Not saved", and merges by name. |
 | Raw connection errors | Only the page's own failed call was reworded | The page finds the silent role in any passed-on error. |
 | The run-out date moved by weeks | The plan counted as one hour of video, and a forecast spans years | The plan stands in for the rest of the first week. A constant weight of a week was tried first, and left a quiet camera's forecast 16% short after 100 days. |
+
+## The checks again
+
+At 9908dcd4, on a machine at a load of 60 to 140, 37 of the 38 mock cameras and 15 of the 16 hosts' checks passed. The check of the reply's route calls functions that no longer exist. A copy that asks only the accountant had 10 of 10 replies on both interfaces. Three cameras behind 20, 90 and 140 ms, beside a background load, counted 60 to 63 vehicles in each whole minute, and none of those minutes had `slow_board`. The slowest was once told to change its camera's settings, although the cause was the load.
+
+| Check | Figure | Why it stays |
+| --- | --- | --- |
+| Two B-frames (bug 1331) | 49% `offloaded`, against 80% | [Two in three is the limit](slots-without-arrival-times.md#b-frames) while results are in order. |
+| A round trip of 1.5 s (bug 1330) | 80% of the frames have a line in `--feed-output` within 4 s, against 90% | No line was missing: they came 2.2 to 9.0 s after their results. The reader has one call at a time, and BBR paces such a response at about 22 kB/s, so a cycle takes 2 to 4 s. Overlapping calls with one cursor would repeat frames on a congested link. It needs a streamed response. |

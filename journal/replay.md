@@ -95,11 +95,35 @@ Two cameras differ by about 1% over 11 minutes from their noise alone. No frame 
 | The same with 1,200, which saturate the cores | The others are 97.0% on time, with dips before and during the replay. 87% is observed 100 s after the return. |
 | 36 of 60 cameras return from 100 s, an edge is killed during their replay, and another loses its replies | 99.6% observed, and no violation |
 
-`dpsplit audit --timing` found 0 bits/s in its 13 cases, with a detection limit of 0.3, and both controls leaked. Its server cuts no link, so it does not measure an upload's packets.
+`dpsplit audit --timing` found 0 bits/s in its 13 cases, with a detection limit of 0.3, and both controls leaked. Its server cut no link then.
+
+## Auditing a replay
+
+One replay gives the server one sample of the device's response, which could show nothing. So the audit's server cuts the link twice for 4 s, and then names another run in every permit. The device therefore uploads its two segments again and again, about 110 times in 70 s. Each permit arrives in the 45 ms before a release, while a frame is detected. The new features are the time from a permit to the upload's first byte, the bytes between two releases, and every field of the replayed records, including those of releases that never left live.
+
+## Why a short gap loses crossings
+
+`measure_gap_counts.py DIRECTORY 30`, three runs of 40 gaps each. A cell has the error in percent of the gap's own crossings. The counts now go on for 60 s after the gap, in place of 20.
+
+| Variant | `bridge` | `shopfront` |
+| --- | --- | --- |
+| The product | -10.4, -10.6, -7.9 | -10.1, -10.8, -13.3 |
+| Of that, after the link has returned | -7.8, -7.0, -5.2 | -6.0, -5.6, -8.8 |
+| The replay and the new session get the old session's scene prior | **-0.9, 0.3, 0.2** | -10.3, -12.3, -15.0 |
+| A warm-up of 30 s | -8.1, -10.3, -5.6 | -6.6, -4.8, -8.1 |
+| A handover of 10 s | -7.6, -9.1, -5.8 | -7.3, -7.4, -8.0 |
+| Both | -5.5, -8.2, -3.1 | **-3.2, -0.2, -3.4** |
+
+**Most of the loss is not in the gap.** It is in the new session's first half minute, as after any takeover or restart. The two videos have different causes, and my guess of one common cause was wrong.
+
+- On `bridge`, it is the scene prior. Its crowded, fast vehicles need their lane's velocity from their first cell on.
+- On `shopfront`, the prior changes nothing, and longer tracks do. The losses lie just after the two points at which the tracks are new: 9 of 40 crossings in the gap's first 2 s. Probably these are people who have stood near a line for longer than the warm-up.
+
+Neither remedy was built. The prior must reach the tracker's process and whichever worker gets the new session, or travel with the device, which is a new message. The longer overlap makes the replay of a 2 s outage 43 s long in place of 16, delays 7 s more of live counts after each, and adds 40 kB to each device's ring. That changes a fleet's load after a dead zone, and needs a large run.
 
 ## What stands in the way
 
-- **A short gap in a hard scene.** With the final code, gaps of 30 s lose 9% of their own crossings on `bridge` and `shopfront`, which is 2.7 s, and at most 1.3% on the other four videos. The first segment and the new session both start without a prior, like any takeover. The device could carry the prior from its last edge.
+- **A short gap in a hard scene.** With the final code, gaps of 30 s lose [8 to 13%](#why-a-short-gap-loses-crossings) of their own crossings on `bridge` and `shopfront`, and at most 1.3% on the other four videos.
 - **The queue is in memory.** A bus that is switched off in an underground depot loses its last minutes.
 - **An edge has one tracker,** of about 50 segments a second, and an edge without idle CPU time replays nothing.
 - **`--feed-output` gets no replayed frames.** Behind a round trip of 1.5 s its lines are 3 to 9 s late, as they were before, although no frame is lost.

@@ -44,6 +44,27 @@ One thread reads, decodes and detects, so a frame can wait in the socket. The cl
 - **UDP** is refused with its cause. Anyone on the camera's network could inject packets, and ONVIF cameras also offer TCP.
 - **Bugs 753 and 759** remain. The first concerns Motion JPEG, which FFmpeg still reads, and the second is about pixels.
 
+## A second reader
+
+A model that had not written the client read it against RFC 2326, 6184 and 7798, as it knew them, and against Retina's changelog, the history of gortsplib and the source of go2rtc. No real camera was at hand, so each fault has a mock in `tests/device/source/rtsp/`, apart from the order of the headers.
+
+| Fault | Effect | Now |
+| --- | --- | --- |
+| A host named `rtsp`, without a port | The path was searched for after the scheme, so the URL was wrong. | Fixed |
+| Status 403 after an accepted password, as at a camera's limit of sessions | It counted as a refused password: an exit at the start, or retries after up to 30 minutes. | An ordinary error, retried after 1 s |
+| A session that is assigned before SETUP | It was not sent back. | Any successful response can assign it. |
+| A track with several formats, of which the server sends a later one | No video | The first packet selects the format. |
+| H.264 described as H.265, or H.265 described as H.264 with aggregated parameter sets | No video | Either codec is recognised by its first parameter set. |
+| A space in `Content-Base` | A malformed request line | It is escaped. |
+| Servers that depend on the order of the headers, by go2rtc's source | Unknown | The order of LIVE555 |
+
+These were left as they are:
+
+- **Responses are not matched by `CSeq`.** The set-up has one request at a time, and Retina reports cameras that repeat an old number.
+- **A redirect keeps the password for another host,** where go2rtc drops it. A server that can redirect can also ask for Basic authentication.
+- **Field pictures of H.264** look like reordering, by reading, so such an encoder would get the advice about B-frames. x264 cannot produce them.
+- **RTCP packets are not filtered by SSRC.** Another session's report can only affect the test for a backlog, and its BYE a camera below 2 frames/s.
+
 ## Fuzzing
 
 `tests/support/rtsp_fuzzing.py` plays bytes to the client, the depacketizer and the decoder, from four valid sessions. It accepts only a `DpsplitError` without the password. Three runs of atheris with about 230,000 inputs in all found no error; the last, of 115,000, ran on the final parser. Setting up the mocks limits it to about 250 inputs a second, so this is a modest run.
