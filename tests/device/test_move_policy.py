@@ -104,17 +104,15 @@ def test_edges_that_stall_in_turn_move_a_camera_ever_less_often():
 
 
 @pytest.mark.parametrize(("pausing_count", "expected_camera_count"), [(1, 0), (4, 3)])
-def test_edge_loses_its_cameras_only_while_it_pauses_more_than_the_others(pausing_count, expected_camera_count):
+def test_edge_loses_its_cameras_only_if_it_pauses_more_than_the_others(pausing_count, expected_camera_count):
     async def run_scenario(fleet):
         await fleet.start_districts([3, 1, 1, 1], capacity=20)
         tasks = [asyncio.create_task(edge.pause_repeatedly(0.4, 0.027)) for edge in fleet.edges[:pausing_count]]
-        await asyncio.sleep(25)
+        await asyncio.sleep(60)
         assert fleet.edges[0].camera_count == expected_camera_count
-        assert bool(fleet.reason_counts["offer"] + fleet.departure_counts[None]) == (pausing_count == 1)
+        assert fleet.departure_counts[None] == 3 - expected_camera_count
         for task in tasks:
             task.cancel()
-        await asyncio.sleep(70)
-        assert fleet.edges[0].camera_count == 3
 
     run_virtual_fleet(run_scenario)
 

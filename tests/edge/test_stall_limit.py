@@ -43,6 +43,16 @@ def test_edge_offers_capacity_again_only_well_below_the_limit():
     assert rates == [math.inf, -100, 0, math.inf]
 
 
+@pytest.mark.parametrize(("duration_s", "expected_rate"), [(120, 0), (240, math.inf)])
+def test_emptied_edge_offers_capacity_again_after_some_minutes(duration_s, expected_rate):
+    limit = StallLimit()
+    limit.stall_percent = 1.5
+    for second in range(duration_s):
+        limit.observe_latencies(np.zeros(256, np.int64), second, is_overloaded=False)
+        limit.observe_listings(build_peers(0, 0, 0))
+    assert limit.compute_spare_frame_rate(0) == expected_rate
+
+
 def test_two_peers_do_not_show_what_is_usual():
     limit = StallLimit()
     limit.stall_percent = 5

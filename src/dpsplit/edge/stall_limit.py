@@ -16,6 +16,7 @@ from dpsplit.protocol.edge_messages import EdgeListing
 # `stall_percent` is the average, with this time constant, of the percent of the releases that have waited this long.
 _TIME_CONSTANT_S = 20.0
 _MIN_STALLED_LATENCY_MS = 40
+_IDLE_TIME_CONSTANT_S = 150.0  # without releases, nothing shows that the stalls have ended
 _SAMPLE_DURATION_S = 1.0
 _MAX_SAMPLE_PERCENT = 5.0  # a higher sample counts as this, so that one episode of under 2 s moves no device
 # An edge sheds load above `_MAX_STALL_PERCENT` plus this multiple of the median edge's percent. It offers capacity
@@ -42,8 +43,9 @@ class StallLimit:
         """Take the numbers of all served releases so far, by millisecond. An overload's waits are no stalls."""
         if now_s < self._sampled_at_s + _SAMPLE_DURATION_S:
             return
-        weight = min(now_s - self._sampled_at_s, 2 * _SAMPLE_DURATION_S) / _TIME_CONSTANT_S
         release_count = int(latency_counts.sum())
+        time_constant_s = _TIME_CONSTANT_S if release_count > self._release_count else _IDLE_TIME_CONSTANT_S
+        weight = min(now_s - self._sampled_at_s, 2 * _SAMPLE_DURATION_S) / time_constant_s
         stalled_count = int(latency_counts[_MIN_STALLED_LATENCY_MS:].sum())
         percent = 100 * (stalled_count - self._stalled_count) / max(1, release_count - self._release_count)
         self._sampled_at_s = now_s

@@ -11,6 +11,8 @@ _MIN_FRACTION = 0.2
 _DECREASE_INTERVAL_S = 0.25
 # The part above 1 absorbs two stalls.
 _MAX_FRACTION = 1 / _DECREASE_FACTOR**2
+# This many refusals within `_DECREASE_INTERVAL_S` are no stall. Refusing alone can take all of an edge's CPU time.
+_SEVERE_REFUSAL_COUNT = 4
 # Every frame is released again this long after the last refusal.
 MAX_RECOVERY_S = 1.25
 _INCREASE_PER_CUBIC_S = (1 - _MIN_FRACTION) / MAX_RECOVERY_S**3
@@ -25,6 +27,7 @@ class OverloadBackoff(FlatObject):
 
     _fraction_after_refusal: float
     _refused_at_s: float
+    _refusal_count: int  # since `_refused_at_s`
     _credit: float
 
     def __init__(self) -> None:
@@ -33,7 +36,11 @@ class OverloadBackoff(FlatObject):
 
     def observe_refusal(self, time_s: float) -> None:
         if time_s < self._refused_at_s + _DECREASE_INTERVAL_S:
+            self._refusal_count += 1
+            if self._refusal_count == _SEVERE_REFUSAL_COUNT:
+                self._fraction_after_refusal = min(self._fraction_after_refusal, _DECREASE_FACTOR)
             return
+        self._refusal_count = 1
         self._fraction_after_refusal = max(self._compute_fraction(time_s) * _DECREASE_FACTOR, _MIN_FRACTION)
         self._refused_at_s = time_s
 
