@@ -55,6 +55,9 @@ A **superseded** file describes a mechanism or a figure that no longer exists. O
 | [Finding one of 256 edges, without a storm of handshakes](edge-search.md) | Current |
 | [The order in which a worker serves](edge-scheduling.md) | Current |
 | [An overloaded worker, and moves without a cause](edge-overload-and-churn.md) | Current |
+| [Workers that lose most of their CPU](edge-starved-workers.md) | Current |
+| [An edge whose host stalls, and a slow network](edge-stalls.md) | Current |
+| [An edge's control process: arrays in place of objects, and fewer calls](edge-control-process.md) | Current |
 | [The edges' hard cases, with real processes](edge-cases.md) | Current |
 | [What a worker's batch costs](edge-batch-cost.md) | Current |
 | [The compiled worker](compiled-worker.md) | Current |

@@ -10,10 +10,10 @@ import tempfile
 import time
 from pathlib import Path
 
+import psutil
+
 from dpsplit.configuration.deployment import load_configuration
 from dpsplit.tools.simulation import duty_cycle
-
-import psutil
 
 LINK_FAULTS_PATH = Path(__file__).parents[2] / "benchmarks" / "link_faults.py"
 DURATION_S = 40
