@@ -70,7 +70,7 @@ It then ran the procedures of the pages on buses, on-call, groups, counts, enrol
 | With a second camera enrolled, `serve device` said "name one of", but not how. | The error and two pages name `--name`. |
 | `enroll request` suggests an `enroll sign` without the bus's hours, and an account keeps its first budget. The warning had been cut. | Restored |
 | The example of labels failed, because its cameras were not enrolled. | The page says that they must be. |
-| `feed export-sums` wrote no file in the first hour. | The page says when an hour is summed. |
+| `feed export-sums` wrote no file in the first hour. | The page says when an hour is summed. Its SQL then gave the command's count, but also zeros for unobserved hours, which it now says. |
 | A paused camera shows as `idle: offloading_stopped`. | The page says so. |
 | Found by reading: the command that compiles in advance used a `python` without dpsplit, a directory that only systemd creates, and missed one kernel. | Corrected |
 | Found by reading: the limit of a query was given as 2,000,000 values per camera. It is 5,000,000, and the limit of 49,998 intervals was absent. | Corrected |
