@@ -1,6 +1,6 @@
-"""Runs devices of the product whose detector follows a script, so that the true number of crossings is known.
+"""Runs many devices of the product in one process, with a detector that reports the scene of walks.py.
 
-Usage: cameras.py DIRECTORY FPS DEVICE... One person passes the middle of the picture every `CROSSING_INTERVAL_S`.
+They supply the load and the rounds' 200 uploads, which are random vectors. Usage: cameras.py FPS DEVICE...
 """
 
 import asyncio
@@ -9,27 +9,30 @@ import math
 import random
 import sys
 import time
+import types
 from pathlib import Path
 
 import numpy as np
+from walks import get_person_x
 
 from dpsplit.configuration.deployment import load_configuration
+from dpsplit.detector.emission import Observation, draw_objects
 from dpsplit.detector.graphs import load_graphs
 from dpsplit.detector.view import CameraView
 from dpsplit.device.device import Device
 from dpsplit.device.frames import Camera, Frame
-from dpsplit.privacy.emission import Observation, draw_objects
 from dpsplit.protocol.identity import Role
 from dpsplit.transport.runtime import Runtime
 
-CROSSING_INTERVAL_S = 5
-WALK_DURATION_S = 3.5
 PIXELS = np.zeros((192, 256, 3), np.uint8)
+RESULT_FIELDS = "frame_index", "source", "model_version", "model_digest", "incarnation", "sequence", "reply"
 
 
 class ScriptedDetector:
     def __init__(self, graphs, model, view):
-        self.model, self.view, self.phase_s = model, view, 0
+        self.model = model
+        self.view = view
+        self.network = types.SimpleNamespace(model=model, name="large", preferred_name="large")
 
     def prepare_model(self, model):
         pass
@@ -37,22 +40,16 @@ class ScriptedDetector:
     def load_model(self, model):
         self.model = model
 
+    def mask_frame(self, pixels):
+        return pixels
+
     def observe_frame(self, pixels, *, timestamp_s):
-        """The person is on the line whenever `timestamp_s + phase_s` is a multiple of the interval."""
-        offset_s = math.remainder(timestamp_s + self.phase_s, CROSSING_INTERVAL_S)
-        x = 128 + 30 * offset_s
-        rows = [[x - 12, 70, x + 12, 130, 0.95, 0]] if abs(offset_s) < WALK_DURATION_S / 2 else []
+        x = get_person_x(timestamp_s + time.time() - time.monotonic())
+        rows = [] if x is None else [[256 * x - 12, 70, 256 * x + 12, 130, 0.95, 0]]
         return Observation(np.array(rows, np.float32).reshape(-1, 6))
 
     def draw_objects(self, observation):
         return draw_objects(observation)
-
-    def decode_result(self, observation, reply):
-        return np.zeros((0, 7), np.float32)
-
-
-def get_phase_s(name):
-    return random.Random(name).uniform(0, CROSSING_INTERVAL_S)
 
 
 async def draw_update(source, model, frames, mechanism, timeout_s):
@@ -63,17 +60,8 @@ async def run_device(configuration, graphs, name, fps):
     from sitecustomize import append_record
 
     def record_result(result):
-        fields = (
-            "frame_index",
-            "source",
-            "reason",
-            "model_version",
-            "model_digest",
-            "incarnation",
-            "sequence",
-            "reply",
-        )
-        append_record(name, "result", {field: getattr(result, field) for field in fields})
+        fields = {field: getattr(result, field) for field in RESULT_FIELDS}
+        append_record(name, "result", fields | {"reason": result.reason and str(result.reason)})
 
     device = Device(
         Runtime(configuration, Role.DEVICE, name),
@@ -84,18 +72,22 @@ async def run_device(configuration, graphs, name, fps):
         run_update=draw_update,
         create_detector=ScriptedDetector,
     )
-    device.detector.phase_s = get_phase_s(name)
-    task, start_s = asyncio.create_task(device.run()), time.monotonic() - random.random()
+    task = asyncio.create_task(device.run())
+    start_s = time.monotonic() - random.random() / fps
+    index = 0
     while not task.done():
-        index = math.floor((time.monotonic() - start_s) * fps) + 1
-        await asyncio.sleep(start_s + index / fps - time.monotonic() + 0.001)
-        append_record(name, "frame", index, now_s := time.monotonic())
+        index = max(index + 1, math.ceil((time.monotonic() - start_s) * fps))
+        await asyncio.sleep(start_s + index / fps - time.monotonic())
+        now_s = time.monotonic()
+        append_record(name, "frame", index)
         device.submit_frame(Frame(index, now_s, now_s, PIXELS))
     append_record(name, "device_ended", repr(task.exception()))
 
 
-async def run_devices(directory, fps, *names):
-    configuration, graphs = load_configuration(Path(directory)), load_graphs()
+async def run_devices(fps, *names):
+    configuration = load_configuration(Path())
+    graphs = load_graphs()
+    draw_objects(Observation(np.array([[0, 0, 9, 9, 0.9, 0]], np.float32)))  # loads its kernels
     await asyncio.gather(*(run_device(configuration, graphs, name, float(fps)) for name in names))
 
 

@@ -1,86 +1,193 @@
-"""F2, against the scripted walks, the edges' findings, the devices' transmissions and every earlier answer."""
+"""F2, replays, sums, cells and labels, against the true walks, the cameras' traffic and every earlier answer."""
 
 import collections
+import csv
+import datetime
 import heapq
 import itertools
+import math
 
-from cameras import CROSSING_INTERVAL_S, get_phase_s
+from history import STOPPED_STATUS
+from walks import WALK_INTERVAL_S
 
-SERVER_PREFIXES = ("edge", "feed")
-RESTART_DURATION_S = 6
+SERVER_PREFIXES = "edge", "feed"
+RESTART_DURATION_S = 15
+WALKS_PER_MINUTE = 60 // WALK_INTERVAL_S
+TRACKING_ERROR_COUNT = 1  # per camera and minute; tracking errors are outside F2
+MAX_EXCESS_FRACTION = 0.02
+ROUNDING_S = 3  # per camera and minute
+TAKEOVER_LOSS_S = 3
+REPLAY_TIMEOUT_S = 50
 
 
-def flatten_answer(response):
-    """Return the crossings and the observed seconds by (device, quantity, minute)."""
+def get_minute(row):
+    return int(datetime.datetime.fromisoformat(row["start"]).timestamp()) // 60
+
+
+def flatten_series(history, response):
+    """Return the counts and the observed seconds by (device, quantity, minute)."""
     values = collections.Counter()
     for series in response["series"]:
-        for minute, (count, observed_s) in enumerate(zip(series["values"], series["observed_s"], strict=True)):
-            if observed_s or count is not None:
-                values[series["device_id"], "count", minute] += count or 0
+        pairs = zip(series["values"], series["observed_s"], strict=True)
+        for minute, (count, observed_s) in enumerate(pairs, history.records["first_minute"][0][-1]):
+            if count is None and not observed_s:
+                continue
+            history.check_item("missing is not zero", count != 0 or observed_s > 0, series["device_id"], minute)
+            values[series["device_id"], series["kind"], minute] += count or 0
+            if series["kind"] == "line":
                 values[series["device_id"], "observed_s", minute] = observed_s
-    return values
+    return +values
 
 
-def check_order(history):
+def flatten_rows(rows):
+    values = collections.Counter()
+    for row in rows:
+        subject = row.get("device_id") or row.get("kind") or row["label_kind"]
+        values[subject, "line", get_minute(row)] += row["count"] or 0
+        if "device_id" in row:
+            values[subject, "observed_s", get_minute(row)] = row["observed_s"]
+    return +values
+
+
+def check_order(history, subject, answers):
     """An answer includes all that was returned before its query began, unless two servers fail at once."""
-    returned, pending, excused_count = collections.Counter(), [], 0
-    for end_s, service, _, start_s, response in sorted(history.records["counts"], key=lambda row: row[3]):
+    returned = collections.Counter()
+    pending = []
+    excused_count = 0
+    for index, (start_s, end_s, server, values) in enumerate(sorted(answers, key=lambda answer: answer[0])):
         while pending and pending[0][0] < start_s:
-            returned |= heapq.heappop(pending)[1]
-        heapq.heappush(pending, (end_s, values := flatten_answer(response)))
+            returned |= heapq.heappop(pending)[-1]
+        heapq.heappush(pending, (end_s, index, values))
         missing = returned - values
         failed_names = {f.name for f in history.list_faults(start_s - RESTART_DURATION_S, end_s, SERVER_PREFIXES)}
-        if missing and len(failed_names) > 1:
+        is_restored = history.schedule == "restore" and any(
+            f.start_s < end_s for f in history.list_faults(0, 2e9, "feed")
+        )
+        if missing and (len(failed_names) > 1 or is_restored) and start_s < history.final_read_s - RESTART_DURATION_S:
             excused_count += 1
-            print(f"F2: {service} lacked counts {history.describe_time(end_s, SERVER_PREFIXES)}")
             continue
         description = history.describe_time(end_s, SERVER_PREFIXES)
-        history.check_item(
-            "F2 order", not missing, service, description, f"{end_s - start_s:.1f} s", missing.most_common(2)
+        history.check_item("F2 order", not missing, subject, server, description, missing.most_common(3))
+    end_times_s = sorted(answer[1] for answer in answers)
+    gap_s = max(later - earlier for earlier, later in itertools.pairwise(end_times_s))
+    print(f"{subject}: {len(answers)} answers, {excused_count} lower in a double fault, none for {gap_s:.1f} s")
+
+
+def list_covered_seconds(history, keys):
+    seconds = collections.defaultdict(set)
+    for key in keys:
+        seconds[key[0]].add(int(history.creations[key][0]))
+    return seconds
+
+
+def check_true_counts(history, rows):
+    """Compare each camera's minute with the walks that its releases covered."""
+    stopped_keys = {reply.key for reply in history.replies if reply.status == STOPPED_STATUS} - history.served_keys
+    sent_seconds = list_covered_seconds(history, {item.key for item in history.transmissions} - stopped_keys)
+    served_seconds = list_covered_seconds(history, history.served_keys | history.accepted_replays.keys())
+    counts = collections.Counter()
+    minutes = {}
+    for row in rows:
+        minutes[row["device_id"], get_minute(row)] = row
+        counts[row["device_id"], get_minute(row), row["direction"]] += row["count"] or 0
+    totals = collections.Counter()
+    for (name, minute), row in minutes.items():
+        seconds = range(60 * minute, 60 * minute + 60)
+        count = counts[name, minute, "forward"]
+        detail = (
+            name,
+            f"from {60 * minute - history.start_s:.0f} s",
+            count,
+            row["observed_s"],
+            row["flagged_s"],
+            row["flags"],
         )
-    print(f"F2: {excused_count} answers lacked counts while two servers had faults")
+        sent_count = len({second // WALK_INTERVAL_S for second in sent_seconds[name].intersection(seconds)})
+        history.check_item("F2 once", count <= sent_count + TRACKING_ERROR_COUNT, *detail, sent_count)
+        sent_s = len(sent_seconds[name].intersection(seconds))
+        history.check_item("F2 observed time", row["observed_s"] <= sent_s + ROUNDING_S, *detail, sent_s)
+        served_s = len(served_seconds[name].intersection(seconds))
+        host = name if name.startswith("real") else name.split("-")[0]
+        faults = history.list_faults(seconds[0] - 2, seconds[-1] + 5, ("edge", host))
+        change_count = len(faults) + sum(seconds[0] - 5 < c.end_s < seconds[-1] + 5 for c in history.commands)
+        min_observed_s = served_s - ROUNDING_S - TAKEOVER_LOSS_S * change_count
+        history.check_item("F2 served time", row["observed_s"] >= min_observed_s, *detail, served_s, change_count)
+        if row["observed_s"] == 60 and not row["flagged_s"]:
+            is_right = abs(count - WALKS_PER_MINUTE) <= TRACKING_ERROR_COUNT
+            history.check_item("unflagged count", is_right, *detail)
+            totals.update(unflagged_true=WALKS_PER_MINUTE, unflagged_stored=count)
+        totals.update(stored=count, excess=max(0, count - sent_count), backward=counts[name, minute, "backward"])
+        totals.update(observed_s=row["observed_s"], served_s=served_s)
+    history.check_item("F2 excess", totals["excess"] <= MAX_EXCESS_FRACTION * totals["stored"], totals)
+    print(f"crossings: {dict(totals)}; {totals['observed_s'] / WALK_INTERVAL_S:.0f} walks in the observed time")
 
 
-def report_query_gap(history):
-    """A service refuses queries while it is behind, so both may refuse at once."""
-    times_s = [history.start_s, *(row[0] for row in history.records["counts"])]
-    gap_s, time_s = max((later - earlier, later) for earlier, later in itertools.pairwise(times_s))
-    print(f"F2: neither service answered for {gap_s:.1f} s, {history.describe_time(time_s, SERVER_PREFIXES)}")
+def check_replays(history):
+    """Three seconds or more of unserved releases are replayed, unless the run ends or an operator stops it first."""
+    keys = sorted(key for key in history.creations if key[0].startswith(("real", "pole", "bus")))
+    for (name, _, is_served), group in itertools.groupby(keys, lambda key: (*key[:2], key in history.served_keys)):
+        gap_keys = list(group)
+        start_s, run, _ = history.creations[gap_keys[0]]
+        end_s = history.creations[gap_keys[-1]][0]
+        if is_served or end_s - start_s < 3 or start_s < history.start_s:
+            continue
+        due_s = end_s + REPLAY_TIMEOUT_S
+        for fault in sorted(history.list_faults(end_s, math.inf, run.split("@")[0]), key=lambda fault: fault.start_s):
+            due_s = fault.end_s + REPLAY_TIMEOUT_S if fault.start_s < due_s else due_s
+        is_discarded = any(stop[0] < due_s and stop[2] > start_s - 5 for stop in history.list_stops(name))
+        if due_s < history.get_run_end_s(run) and not is_discarded and history.schedule != "restore":
+            absent_count = sum(key not in history.accepted_replays for key in gap_keys)
+            description = f"{start_s - history.start_s:.0f} to {end_s - history.start_s:.0f} s"
+            history.check_item("replay", not absent_count, name, description, absent_count, len(gap_keys))
+    print(f"replays: {len(history.accepted_replays)} releases")
+
+
+def check_sums(history, rows):
+    """The final sums and cells equal the final rows."""
+    expected = collections.Counter()
+    for row in rows:
+        key = row["device_id"].split("-")[0], get_minute(row), row["class_name"]
+        expected.update({(*key, column): row[column] or 0 for column in ("count", "observed_s", "flagged_s")})
+    actual = collections.Counter()
+    for row in history.records["api_sums"][-1][-1]:
+        key = row.get("label_kind") or row["kind"], get_minute(row), row["class_name"]
+        actual.update({(*key, column): row[column] or 0 for column in ("count", "observed_s", "flagged_s")})
+    history.check_item("sums", expected == actual, expected - actual, actual - expected)
+    cell_count = sum(row["count"] or 0 for row in history.records["api_cells"][-1][-1])
+    count = sum(row["count"] or 0 for row in rows)
+    history.check_item("cells", math.isclose(cell_count, count, abs_tol=1), cell_count, count)
+
+
+def check_labels(history):
+    """Each import that succeeded is in the last export."""
+    rows = list(csv.DictReader(history.commands[-1].output.lstrip("\ufeff").splitlines()))
+    for command in history.commands:
+        if command.arguments[:2] == ("labels", "import") and not command.status:
+            key = command.arguments[2].rpartition("/")[2].removesuffix(".csv").replace("labels", "unit")
+            history.check_item("labels stay", rows and all(row.get(key) for row in rows), key)
 
 
 def check_counts(history):
-    check_order(history)
-    report_query_gap(history)
-    final = [flatten_answer(row[-1]) for row in history.records["counts"] if row[3] > history.final_read_s]
-    history.check_item("F2 equal services", final[0] == final[1], final[0] - final[1], final[1] - final[0])
-    found = collections.defaultdict(list)
-    for _, name, _, crossing in history.records["crossing"]:
-        found[name].append(crossing)
-    totals = collections.Counter()
-    for name in sorted({key[0] for key in final[0]}):
-        count, observed_s = (
-            sum(value for key, value in final[0].items() if key[:2] == (name, quantity))
-            for quantity in ("count", "observed_s")
-        )
-        times_s = {(item.incarnation, item.sequence): item.time_s for item in history.transmissions[name]}
-        positions = {key: (time_s + get_phase_s(name)) / CROSSING_INTERVAL_S for key, time_s in times_s.items()}
-        # Noise can give one session a second track of a walk. Two sessions that both supply a walk count it twice.
-        found_walks, crossings_by_walk = collections.Counter(), collections.defaultdict(list)
-        for item in found[name]:
-            position = positions[item.incarnation, item.sequence]
-            walk = round(position - 0.2)
-            crossings_by_walk[walk].append((round((position - walk) * CROSSING_INTERVAL_S, 2), item))
-        for walk, items in crossings_by_walk.items():
-            found_walks[walk] = max(collections.Counter(item.stream_id for _, item in items).values())
-            if len(items) > 1:
-                print("several crossings in one walk, with their seconds after it:", *items, sep="\n  ")
-        seconds = {int(time_s) + offset for time_s in times_s.values() for offset in (0, 1)}
-        history.check_item("F2 once", count <= found_walks.total(), name, count, found_walks.total())
-        history.check_item("F2 observed time", observed_s <= len(seconds) + 2, name, observed_s, len(seconds))
-        totals.update(stored=count, found=len(found[name]), distinct_walks_found=len(found_walks))
-        totals.update(walks_in_observed_time=round(observed_s / CROSSING_INTERVAL_S))
-        totals.update(walks_released=len({round(value) for value in positions.values() if value % 1 < 0.06}))
-    for (name, quantity, minute), value in final[0].items():
-        is_invented_zero = quantity == "observed_s" and not value and not final[0][name, "count", minute]
-        history.check_item("F2 missing time", not is_invented_zero, name, minute)
-    print("crossings:", dict(totals))
+    answers = collections.defaultdict(list)
+    for end_s, server, _, start_s, response in history.records["counts"]:
+        if not response.get("may_be_outdated"):
+            partition = int(server[-1]) % 2
+            answers[f"partition {partition}"].append((start_s, end_s, server, flatten_series(history, response)))
+    for kind in ("api_rows", "api_sums"):
+        answers[kind] = [(row[3], row[0], "api", flatten_rows(row[4])) for row in history.records[kind]]
+    for subject, items in answers.items():
+        check_order(history, subject, items)
+    final = [[item[-1] for item in answers[f"partition {index}"] if item[0] > history.final_read_s] for index in (0, 1)]
+    for first, second in final:
+        history.check_item("F2 equal replicas", first == second, first - second, second - first)
+    history.check_item("partitions", not {key[0] for key in final[0][0]} & {key[0] for key in final[1][0]})
+    stored = collections.Counter(
+        {key: value for key, value in (final[0][0] + final[1][0]).items() if key[1] != "track"}
+    )
+    api_values = answers["api_rows"][-1][-1]
+    history.check_item("API", api_values == stored, api_values - stored, stored - api_values)
+    rows = history.records["api_rows"][-1][-1]
+    check_true_counts(history, rows)
+    check_replays(history)
+    check_sums(history, rows)
+    check_labels(history)

@@ -1,0 +1,138 @@
+"""D1, D2 and D4. A real camera's are on the rig's clock, from a frame's first byte until its line was read."""
+
+import collections
+import itertools
+import math
+import statistics
+
+from history import OK_STATUS
+from walks import FPS, SPEED_WIDTHS_PER_S, WIDTH, get_person_x
+
+DEADLINE_S = 0.15
+RECOVERY_S = 10
+MAX_UNFINISHED_COUNT = 3  # of a killed process's last frames, per device
+
+
+def list_reply_times(history):
+    """Return when each release's first served reply arrived."""
+    return {reply.key: reply.time_s for reply in reversed(history.replies) if reply.status == OK_STATUS}
+
+
+def check_scripted_results(history):
+    frames = collections.defaultdict(list)
+    results = collections.defaultdict(list)
+    for time_s, name, run, index in history.records["frame"]:
+        frames[name, run].append((index, time_s))
+    for _, name, run, result in history.records["result"]:
+        results[name, run].append(result)
+    reply_times_s = {(reply.key, reply.body): reply.time_s for reply in reversed(history.replies) if not reply.status}
+    reasons = collections.Counter()
+    for (name, run), captures in frames.items():
+        history.check_item("D1", 0 <= len(captures) - len(results[name, run]) <= MAX_UNFINISHED_COUNT, name, run)
+        for (index, captured_at_s), result in zip(captures, results[name, run], strict=False):
+            history.check_item("D1", result["frame_index"] == index, name, index)
+            history.check_item("D4", (result["source"] == "local") == bool(result["reason"]), name, index)
+            reasons[result["reason"] or "offloaded"] += 1
+            if result["source"] == "offloaded":
+                key = name, result["incarnation"], result["sequence"]
+                latency_s = reply_times_s.get((key, result["reply"]), math.inf) - captured_at_s
+                history.check_item("D2", latency_s <= DEADLINE_S, name, index, latency_s)
+    print("scripted cameras:", dict(reasons))
+
+
+def find_frame_offset(history, host, lines):
+    """Return a run's frame number minus its `frame_index`. The timestamps suggest it, and the boxes confirm it."""
+    offset = round(statistics.median(line["timestamp"] * FPS - line["frame_index"] for _, line in lines))
+    errors = []
+    for _, line in lines:
+        x = get_person_x((line["frame_index"] + offset) / FPS)
+        if x is not None and line["boxes"]:
+            errors.append(min(((box["x0"] + box["x1"]) / 2 / WIDTH - x for box in line["boxes"]), key=abs))
+    if len(errors) > 100:
+        frame_error = statistics.median(errors) / (SPEED_WIDTHS_PER_S / FPS)
+        history.check_item("frame identity", abs(frame_error) < 0.5, host, frame_error)
+    return offset
+
+
+def check_real_results(history):
+    captures = {(host, number): time_s for time_s, host, _, number in history.records["capture"]}
+    reply_times_s = list_reply_times(history)
+    reasons = collections.Counter()
+    calm_counts = collections.Counter()
+    latencies_s = collections.defaultdict(list)
+    for run in sorted({row[2] for row in history.records["request"] if row[1].startswith("real")}):
+        host, start_text = run.split("@")
+        end_s = history.get_run_end_s(run)
+        lines = [(row[0], row[3]) for row in history.records["line"] if row[1] == host]
+        lines = [(time_s, line) for time_s, line in lines if float(start_text) < time_s < end_s + 0.1]
+        if not lines:
+            continue
+        offset = find_frame_offset(history, host, lines)
+        # When each served release was created and answered. No two results may rest on the same one.
+        served = collections.deque(
+            sorted(
+                (row[0], reply_times_s[key])
+                for key, row in history.creations.items()
+                if row[1] == run and key in reply_times_s
+            )
+        )
+        for (_, earlier), (time_s, later) in itertools.pairwise(lines):
+            step = later["frame_index"] - earlier["frame_index"]
+            is_paused = any(fault.action == "pause" for fault in history.list_faults(time_s - 8, time_s, host))
+            history.check_item(
+                "D1 real", step == 1 or (step > 1 and is_paused), host, step, history.describe_time(time_s)
+            )
+        for time_s, line in lines:
+            captured_at_s = captures.get((host, line["frame_index"] + offset))
+            history.check_item("D1 real", captured_at_s is not None, host, "no such frame", line["frame_index"])
+            if captured_at_s is None:
+                continue
+            history.check_item("D4 real", (line["source"] == "local") == bool(line["reason"]), host, line)
+            reasons[line["reason"] or "offloaded"] += 1
+            latencies_s[line["source"]].append(time_s - captured_at_s)
+            is_stopped = any(start_s < time_s < stop_s + RECOVERY_S for start_s, _, stop_s in history.list_stops(host))
+            is_calm = time_s > history.start_s and not history.list_faults(time_s - RECOVERY_S, time_s)
+            if is_calm and not is_stopped and host != "clone":
+                calm_counts[line["reason"] or "offloaded"] += 1
+            if line["source"] == "offloaded":
+                detail = host, line["frame_index"], line["latency_ms"], round(1000 * (time_s - captured_at_s), 1)
+                history.check_item("D2 real", time_s - captured_at_s <= DEADLINE_S, *detail)
+                while served and served[0][0] < captured_at_s:
+                    served.popleft()
+                match = next((item for item in itertools.islice(served, 3) if item[1] < time_s), None)
+                history.check_item("D4 real", match is not None, *detail)
+                if match:
+                    served.remove(match)
+            else:
+                history.check_item("D4 real", all("track_id" not in box for box in line["boxes"]), host, line)
+    print("real cameras:", dict(reasons), "\n  outside faults and stops:", dict(calm_counts))
+    for source, values in latencies_s.items():
+        values.sort()
+        late_count = sum(value > DEADLINE_S for value in values)
+        quantiles_ms = [round(1000 * values[int(share * (len(values) - 1))], 1) for share in (0.5, 0.99, 1)]
+        print(f"  {source}: {quantiles_ms} ms at p50, p99 and most; {late_count} of {len(values)} later than 150 ms")
+
+
+def report_recovery(history):
+    """Print each run's longest time without a served release, beyond its own faults and stops. L5 allows 10 s."""
+    times_s = collections.defaultdict(list)
+    for key, time_s in list_reply_times(history).items():
+        if key[0].startswith(("real", "pole", "bus")):
+            times_s[key[0]].append(time_s)
+    waits = []
+    for name, values in times_s.items():
+        stops = [(start_s, end_s) for start_s, _, end_s in history.list_stops(name)]
+        for earlier_s, later_s in itertools.pairwise(sorted(values)):
+            if later_s - earlier_s > 3 and later_s > history.start_s:
+                host = name if name.startswith("real") else name.split("-")[0]
+                ends_s = [fault.end_s for fault in history.list_faults(earlier_s, later_s, (host, "edge"))]
+                ends_s += [end_s for start_s, end_s in stops if start_s < later_s and end_s > earlier_s]
+                start_s = max([earlier_s, *(end_s for end_s in ends_s if end_s < later_s)])
+                waits.append((round(later_s - start_s, 1), name, round(later_s - history.start_s)))
+    print("longest waits for a served release, with the camera and the time:", sorted(waits, reverse=True)[:6])
+
+
+def check_results(history):
+    check_scripted_results(history)
+    check_real_results(history)
+    report_recovery(history)
