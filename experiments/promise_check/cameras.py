@@ -80,7 +80,7 @@ async def run_device(configuration, graphs, name, fps):
         await asyncio.sleep(start_s + index / fps - time.monotonic())
         now_s = time.monotonic()
         append_record(name, "frame", index)
-        device.submit_frame(Frame(index, now_s, now_s, PIXELS))
+        device.submit_frame(Frame(index, start_s + index / fps, now_s, PIXELS))
     append_record(name, "device_ended", repr(task.exception()))
 
 

@@ -156,6 +156,23 @@ def check_stops(history, releases):
                 is_early = releases[reply.key].time_s < confirmed_at_s + STOP_MARGIN_S
                 history.check_item("stop", is_early, reply.key, reply.edge, round(reply.time_s - confirmed_at_s, 1))
     print("seconds from a stop's command to the last served release:", list(last_served_s.values()))
+    totals = collections.Counter()
+    for time_s, name, incarnation, total in list_grants(history, ("response",)):
+        for _, confirmed_at_s, resumed_at_s in stops.get(name, ()):
+            if confirmed_at_s + DISCARD_MARGIN_S < time_s < resumed_at_s:
+                history.check_item(
+                    "stop grants", total <= totals[name, incarnation], name, history.describe_time(time_s)
+                )
+        totals |= {(name, incarnation): total}
+    for key, item in releases.items():
+        for _, confirmed_at_s, resumed_at_s in stops[key[0]]:
+            host = history.creations[key][1].split("@")[0]
+            is_cut_off = any(
+                fault.action != "power_loss" for fault in history.list_faults(item.time_s - 5, item.time_s, host)
+            )
+            if confirmed_at_s < item.time_s < resumed_at_s and not is_cut_off:
+                is_early = item.time_s < confirmed_at_s + DISCARD_MARGIN_S
+                history.check_item("stop releases", is_early, key, history.describe_time(item.time_s))
     for key, accepted_at_s in history.accepted_replays.items():
         created_at_s, run, _ = history.creations[key]
         for _, confirmed_at_s, resumed_at_s in stops[key[0]]:

@@ -6,6 +6,7 @@ import datetime
 import heapq
 import itertools
 import math
+import zlib
 
 from history import STOPPED_STATUS
 from walks import WALK_INTERVAL_S
@@ -85,10 +86,14 @@ def check_true_counts(history, rows):
     stopped_keys = {reply.key for reply in history.replies if reply.status == STOPPED_STATUS} - history.served_keys
     sent_seconds = list_covered_seconds(history, {item.key for item in history.transmissions} - stopped_keys)
     served_seconds = list_covered_seconds(history, history.served_keys | history.accepted_replays.keys())
+    for time_s, name, _, result in (*history.records["result"], *history.records["line"]):
+        if result["reason"] in ("device_overloaded", "repeated_frame"):  # the time of missed slots can be missing
+            served_seconds[name].discard(int(time_s))
     counts = collections.Counter()
     minutes = {}
     for row in rows:
-        minutes[row["device_id"], get_minute(row)] = row
+        first_row = minutes.setdefault((row["device_id"], get_minute(row)), row)
+        history.check_item("F2 equal times", row["observed_s"] == first_row["observed_s"], row)
         counts[row["device_id"], get_minute(row), row["direction"]] += row["count"] or 0
     totals = collections.Counter()
     for (name, minute), row in minutes.items():
@@ -167,25 +172,41 @@ def check_labels(history):
             history.check_item("labels stay", rows and all(row.get(key) for row in rows), key)
 
 
+def check_final_answers(history, answers):
+    """Replicas agree with each other and with the API, and hours are the sums of their minutes."""
+    api_values = answers["api_rows"][-1][-1]
+    for index in (0, 1):
+        for start_s, _, server, values in answers[f"partition {index}"]:
+            if start_s > history.final_read_s:
+                actual = collections.Counter({key: value for key, value in values.items() if key[1] != "track"})
+                expected = collections.Counter(
+                    {key: value for key, value in api_values.items() if zlib.crc32(key[0].encode()) % 2 == index}
+                )
+                history.check_item(
+                    "F2 equal replicas", actual == expected, server, actual - expected, expected - actual
+                )
+    if "api_hours" in answers:
+        expected = collections.Counter()
+        for (name, quantity, minute), value in api_values.items():
+            expected[name, quantity, minute // 60 * 60] += value
+        actual = answers["api_hours"][-1][-1]
+        history.check_item("hours", actual == expected, actual - expected, expected - actual)
+
+
 def check_counts(history):
     answers = collections.defaultdict(list)
     for end_s, server, _, start_s, response in history.records["counts"]:
         if not response.get("may_be_outdated"):
             partition = int(server[-1]) % 2
             answers[f"partition {partition}"].append((start_s, end_s, server, flatten_series(history, response)))
-    for kind in ("api_rows", "api_sums"):
-        answers[kind] = [(row[3], row[0], "api", flatten_rows(row[4])) for row in history.records[kind]]
+    for kind in ("api_rows", "api_sums", "api_hours"):
+        if history.records[kind]:
+            answers[kind] = [(row[3], row[0], "api", flatten_rows(row[4])) for row in history.records[kind]]
     for subject, items in answers.items():
         check_order(history, subject, items)
-    final = [[item[-1] for item in answers[f"partition {index}"] if item[0] > history.final_read_s] for index in (0, 1)]
-    for first, second in final:
-        history.check_item("F2 equal replicas", first == second, first - second, second - first)
-    history.check_item("partitions", not {key[0] for key in final[0][0]} & {key[0] for key in final[1][0]})
-    stored = collections.Counter(
-        {key: value for key, value in (final[0][0] + final[1][0]).items() if key[1] != "track"}
-    )
-    api_values = answers["api_rows"][-1][-1]
-    history.check_item("API", api_values == stored, api_values - stored, stored - api_values)
+    check_final_answers(history, answers)
+    for *_, is_valid, status in history.records["token_status"]:
+        history.check_item("token", status == (200 if is_valid else 401), is_valid, status)
     rows = history.records["api_rows"][-1][-1]
     check_true_counts(history, rows)
     check_replays(history)

@@ -10,7 +10,8 @@ from walks import FPS, SPEED_WIDTHS_PER_S, WIDTH, get_person_x
 
 DEADLINE_S = 0.15
 RECOVERY_S = 10
-MAX_UNFINISHED_COUNT = 3  # of a killed process's last frames, per device
+BOX_BIAS_FRAMES = 0.45  # as `dpsplit detect` gives on the same stream in a file, where each frame is known
+MAX_UNFINISHED_COUNT = 20  # of a killed process, per device: 2 s of frames, which a stall can leave pending
 
 
 def list_reply_times(history):
@@ -50,7 +51,8 @@ def find_frame_offset(history, host, lines):
             errors.append(min(((box["x0"] + box["x1"]) / 2 / WIDTH - x for box in line["boxes"]), key=abs))
     if len(errors) > 100:
         frame_error = statistics.median(errors) / (SPEED_WIDTHS_PER_S / FPS)
-        history.check_item("frame identity", abs(frame_error) < 0.5, host, frame_error)
+        print(f"{host}: boxes are {frame_error:.2f} frames ahead")
+        history.check_item("frame identity", abs(frame_error - BOX_BIAS_FRAMES) < 0.5, host, frame_error)
     return offset
 
 

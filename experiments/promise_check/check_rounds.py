@@ -16,6 +16,7 @@ def check_versions(history):
     """Return each version's digest."""
     versions = {}
     listings = []
+    restore_period_s = [item.start_s for item in history.commands if item.arguments[0] in ("backup", "restore")]
     for end_s, server, _, start_s, summaries in history.records["versions"]:
         numbers = set()
         for version in (decode(summary["statement"]["body"]) for summary in summaries):
@@ -23,8 +24,12 @@ def check_versions(history):
             numbers.add(version["version"])
         seen_numbers = set().union(*(earlier for time_s, earlier in listings if time_s < start_s))
         seen_numbers |= {row[3]["version"] for row in history.records["version_committed"] if row[0] < start_s}
-        if history.schedule == "restore":  # it loses the later versions, and continues with a higher number
-            seen_numbers = set() if max(numbers, default=0) > max(seen_numbers, default=0) else seen_numbers
+        if restore_period_s and end_s > restore_period_s[1]:  # it loses the versions that its backup lacks
+            seen_numbers -= {
+                row[3]["version"]
+                for row in history.records["version_committed"]
+                if restore_period_s[0] < row[0] < restore_period_s[1]
+            }
         history.check_item("M3", seen_numbers <= numbers, server, history.describe_time(end_s), seen_numbers - numbers)
         listings.append((end_s, numbers))
     digests = {number: version["digest"] for number, version in versions.items()}

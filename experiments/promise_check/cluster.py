@@ -39,8 +39,9 @@ def run_shell(script):
 
 
 def append_record(*record):
-    with (RECORD_DIRECTORY / "harness").open("ab") as file:
-        pickle.dump((time.time(), *record), file)
+    """One write per record, because several threads call this."""
+    with (RECORD_DIRECTORY / "harness").open("ab", buffering=0) as file:
+        file.write(pickle.dumps((time.time(), *record)))
 
 
 def enter_namespaces():

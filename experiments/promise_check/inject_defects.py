@@ -21,11 +21,6 @@ SOURCE_DEFECTS = (
     ("common/sqlite_files.py", "synchronous = FULL", "synchronous = OFF"),
     ("counts/reporting/report_log.py", "synchronous = FULL", "synchronous = OFF"),
     ("counts/reporting/report_log.py", "synchronous = NORMAL", "synchronous = OFF"),
-    (
-        "accountant/server.py",
-        "            account.incarnation_total,\n",
-        "            2 * account.incarnation_total,\n",
-    ),
     ("accountant/server.py", "is_leased=ledger.is_leased(account, request) and", "is_leased=False and"),
     ("accountant/ledger.py", "    if is_leased(account, request):", "    if False:"),
     ("rounds/coordinator/collector.py", "self._masked_sum + noise", "self._masked_sum + noise // 2"),

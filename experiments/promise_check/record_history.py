@@ -13,10 +13,12 @@ import signal
 import subprocess
 import sys
 import time
+import tomllib
 from pathlib import Path
 
 import aiohttp
 import msgspec
+import tomli_w
 from camera_rig import RTSP_PORT
 from cluster import (
     ACCOUNTANTS,
@@ -111,7 +113,7 @@ class Monitor:
         self.session = aiohttp.ClientSession(headers={"Authorization": f"Bearer {token}"})
         self.first_minute = int(time.time() // 60) - 3
         append_record("harness", "first_minute", self.first_minute)
-        request = CountsRequest(list(range(self.first_minute, self.first_minute + 16)), kinds=("line", "track"))
+        request = CountsRequest(list(range(self.first_minute, self.first_minute + 24)), kinds=("line", "track"))
         # A request without names is answered from a scan, which can be older than the request.
         enrolled_names = tuple(path.name for path in (cluster.operator.disk / "credentials/device").iterdir())
         accounts_request = ListDevicesRequest(device_ids=enrolled_names)
@@ -124,6 +126,7 @@ class Monitor:
         self.paths = {
             "api_rows": f"counts?{period}&interval=1m",
             "api_sums": f"counts?{period}&interval=1m&group_by=kind&total=true",
+            "api_hours": f"counts?since={self.first_minute // 60 * 3600}&line=middle&interval=1h",
             "api_cells": f"cells?{period}&cell_size=100",
         }
 
@@ -150,12 +153,13 @@ class Monitor:
 
         await asyncio.gather(
             *(repeat_query(self.record_answer, query, 2 if query[-1] == "counts" else 6) for query in self.queries),
-            *(repeat_query(self.record_api_answer, [kind], 3) for kind in ("api_rows", "api_sums")),
+            *(repeat_query(self.record_api_answer, [kind], 3) for kind in ("api_rows", "api_sums", "api_hours")),
         )
 
-    async def read_final_state(self):
+    async def read_final_state(self, cluster):
         for query in self.queries:
-            summaries = await self.record_answer(*query)
+            if cluster.hosts[query[0].name].processes:
+                summaries = await self.record_answer(*query)
         for version in (msgspec.msgpack.decode(summary.statement.body) for summary in summaries):
             if version["origin"] == "round":
                 await self.record_answer(self.queries[-1][0], GET_MANIFEST, version["version"], "manifest")
@@ -227,6 +231,11 @@ async def run_count_faults(cluster, seed):
     )
 
 
+async def record_token_status(token, *, is_valid):
+    async with aiohttp.request("GET", f"{API_URL}/cameras", headers={"Authorization": f"Bearer {token}"}) as response:
+        append_record("api", "token_status", is_valid, response.status)
+
+
 async def run_power_losses(cluster, seed):
     """Everything loses power right after an operator's change. Then only the servers do, and the cameras replay."""
     generator = random.Random(seed)
@@ -234,21 +243,27 @@ async def run_power_losses(cluster, seed):
     for index, names in enumerate(((*SERVERS, *boards), (*SERVERS, "operator"))):
         await asyncio.gather(cluster.apply_fault("bus", "partition", 20), asyncio.sleep(generator.uniform(25, 40)))
         await import_label(cluster, f"before_loss_{index}")
+        token = json.loads(await cluster.retry_command("tokens", "create", f"token-{index}", "--json"))["token"]
+        await record_token_status(token, is_valid=True)
+        await cluster.retry_command("tokens", "revoke", f"token-{index}")
+        await record_token_status(token, is_valid=False)
         await cluster.retry_command("revoke", f"pole-{index}")
         await cluster.retry_command("groups", "set", "--label", "unit=real-2", "--pause")
         await cluster.cut_power({name: generator.uniform(8, 14) if name in SERVERS else 2 for name in names})
         await asyncio.sleep(60)
+        await record_token_status(token, is_valid=False)
         await cluster.retry_command("groups", "remove", "--label", "unit=real-2", "--pause")
 
 
 async def run_lease_faults(cluster, seed):
     """A second board with the key of `real-3` runs while that one and the accountants fail. Offloading also stops."""
+    shutil.copytree(cluster.directory / "disks/real-3.snapshot", cluster.directory / "disks/clone.snapshot")
     cluster.hosts["clone"].start_services()
     await asyncio.sleep(20)
     await cluster.apply_fault("real-3", "partition", 30)
     await cluster.cut_power(dict.fromkeys(ACCOUNTANTS, 2))
     await cluster.apply_fault("real-3", "power_loss", 5)
-    for action in random.Random(seed).sample(RESTART_ACTIONS, 2):
+    for action in random.Random(seed).choice(RESTART_ACTIONS), "rollback":
         await cluster.apply_fault("clone", action, 1)
         dead_zone = asyncio.create_task(cluster.apply_fault("bus", "partition", 25))
         await asyncio.sleep(10)
@@ -257,6 +272,15 @@ async def run_lease_faults(cluster, seed):
         await asyncio.gather(dead_zone, asyncio.sleep(30))
         await cluster.retry_command("offloading", "resume")
         await asyncio.sleep(20)
+    for _ in range(3):  # short runs get a short lease, which the next dead zone outlasts
+        await cluster.apply_fault("real-3", "kill", 0.3)
+        await asyncio.sleep(12)
+    dead_zones = asyncio.gather(
+        cluster.apply_fault("real-3", "partition", 170), cluster.apply_fault("bus", "partition", 40)
+    )
+    await asyncio.sleep(20)
+    await cluster.retry_command("revoke", "bus-0")
+    await asyncio.gather(dead_zones, *(cluster.apply_fault(name, "kill", 15) for name in FEEDS[::2]))
 
 
 async def run_restore(cluster, seed):
@@ -288,6 +312,73 @@ async def run_restore(cluster, seed):
     await cluster.retry_command("groups", "remove", "--label", "unit=real-2", "--pause")
 
 
+async def run_replay_faults(cluster, seed):
+    """Most cameras have short dead zones, while edges and one replica of each partition fail at the same time."""
+    await asyncio.gather(
+        *(
+            inject_faults(cluster, seed, [name], (*LINK_ACTIONS, "partition"), 14, durations_s=(1, 2, 4, 9, 20))
+            for name in (*REAL_CAMERAS, "bus", "pole")
+        ),
+        inject_faults(cluster, seed, EDGES, ("kill", "power_loss", "power_loss", "pause", "partition"), 14),
+        inject_faults(cluster, seed, FEEDS[:2], (*RESTART_ACTIONS, "partition"), 16),
+    )
+
+
+async def run_hour_faults(cluster, seed):
+    """A dead zone spans the next full hour, and ends after that hour's sums were derived. Start 5 minutes before it."""
+    remaining_s = -time.time() % 3600
+    await asyncio.sleep(remaining_s - 150)
+    await asyncio.gather(*(cluster.apply_fault(name, "partition", 150 + 330) for name in ("real-1", "bus")))
+    await asyncio.sleep(25)
+    await cluster.cut_power(dict.fromkeys(FEEDS, 1))
+    await asyncio.sleep(20)
+    await cluster.apply_fault("feed-0", "wipe", 1)
+
+
+async def run_split(cluster, seed):
+    """Partition 0/2 is divided between two new services, which replace its own, while cameras replay."""
+    dead_zones = asyncio.create_task(run_dead_zones(cluster, seed, 100))
+    await asyncio.sleep(20)
+    for index in (0, 2):
+        host = cluster.add_host(f"feed-new-{index}")
+        options = "--partition", f"{index}/4", "--host", host.address, "--port", 7000
+        await cluster.retry_command("feed", "init", "--name", host.name, *options, attempt_count=1)
+    for name in ("feed-new-0", "feed-new-2"):
+        directories = (cluster.operator.disk / "credentials/feed").glob(f"{name}*")
+        cluster.install_files(cluster.hosts[name], "feed", [path.name for path in directories], cluster.operator.disk)
+        cluster.hosts[name].commands = [["dpsplit", "serve", "feed"]]
+        cluster.hosts[name].start_services()
+    await cluster.retry_command("fleet", "publish", "--yes")
+    await cluster.apply_fault("feed-new-0", "power_loss", 1)
+    await cluster.apply_fault("edge-1", "wipe", 1)
+    await cluster.retry_command("status")
+    path = cluster.operator.disk / "dpsplit.toml"
+    table = tomllib.loads(path.read_text())
+    table["feed_services"] = [item for item in table["feed_services"] if item["name"] not in FEEDS[::2]]
+    path.write_text(tomli_w.dumps(table))
+    await cluster.retry_command("fleet", "publish", "--yes")
+    for name in FEEDS[::2]:
+        cluster.hosts[name].kill_processes()
+    await cluster.cut_power({"feed-new-0": 1, "feed-new-2": 1})
+    await dead_zones
+
+
+async def run_group_versions(cluster, seed):
+    """A group gets an earlier version and later follows the fleet again, while its cameras and edges restart."""
+
+    async def change_versions():
+        await asyncio.sleep(60)
+        await cluster.retry_command("groups", "set", "--label", "kind=real", "--version", 1, attempt_count=5)
+        await asyncio.sleep(60)
+        await cluster.retry_command("groups", "remove", "--label", "kind=real", "--version", attempt_count=5)
+
+    await asyncio.gather(
+        change_versions(),
+        inject_faults(cluster, seed, REAL_CAMERAS, (*RESTART_ACTIONS, "partition"), 20),
+        inject_faults(cluster, seed, EDGES, RESTART_ACTIONS, 40),
+    )
+
+
 # The function, and whether rounds run.
 SCHEDULES = {
     "quiet": (lambda cluster, seed: asyncio.sleep(60), True),
@@ -296,6 +387,10 @@ SCHEDULES = {
     "power": (run_power_losses, True),
     "leases": (run_lease_faults, False),
     "restore": (run_restore, True),
+    "replays": (run_replay_faults, False),
+    "hour": (run_hour_faults, False),
+    "split": (run_split, False),
+    "versions": (run_group_versions, True),
 }
 
 
@@ -338,14 +433,14 @@ async def record_history(directory, stream_path, schedule, seed):
         await asyncio.sleep(60)
         await cluster.run_command("status")
         for name, host in cluster.hosts.items():
-            if name not in SERVERS:
+            if name not in SERVERS and not name.startswith("feed"):
                 await asyncio.to_thread(host.kill_processes)
         await import_positions(cluster, monitor.first_minute)
         await asyncio.sleep(12)
         for task in tasks:
             task.cancel()
         append_record("harness", "final_read_started")
-        await monitor.read_final_state()
+        await monitor.read_final_state(cluster)
         await cluster.retry_command("labels", "export", attempt_count=3)
         await monitor.session.close()
         await monitor.runtime.client.close()
