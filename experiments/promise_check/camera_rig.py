@@ -22,6 +22,7 @@ from pathlib import Path
 from walks import FPS, WALK_INTERVAL_S
 
 ONE_WAY_DELAY_S = 0.03
+STALL_POLL_INTERVAL_S = 0.002
 RTSP_PORT = 8554
 RTP_PAYLOAD_BYTES = 1400
 TUNSETIFF = 0x400454CA
@@ -144,6 +145,17 @@ class CameraRig:
             self.append_record(time_s, "capture", number)
 
 
+async def record_stalls(rig):
+    """A line that is read after a stall of this process may have been written at any time during it."""
+    earlier_s = time.time()
+    while True:
+        await asyncio.sleep(STALL_POLL_INTERVAL_S)
+        time_s = time.time()
+        if time_s - earlier_s > 2 * STALL_POLL_INTERVAL_S:
+            rig.append_record(time_s, "rig_stall", earlier_s)
+        earlier_s = time_s
+
+
 async def run_rigs(directory, stream_path, *assignments):
     access_units = read_access_units(stream_path)
     servers = []
@@ -153,7 +165,7 @@ async def run_rigs(directory, stream_path, *assignments):
         servers.append(await asyncio.start_server(rig.serve_connection, f"10.78.{subnet}.1", RTSP_PORT))
     os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(3))
     print("ready", flush=True)
-    await asyncio.gather(*(server.serve_forever() for server in servers))
+    await asyncio.gather(record_stalls(rig), *(server.serve_forever() for server in servers))
 
 
 if __name__ == "__main__":

@@ -9,6 +9,8 @@ from history import OK_STATUS
 from walks import FPS, SPEED_WIDTHS_PER_S, WIDTH, get_person_x
 
 DEADLINE_S = 0.15
+READ_DURATION_S = 0.001
+MIN_RECONNECTION_LAG_MS = 1500
 RECOVERY_S = 10
 BOX_BIAS_FRAMES = 0.45  # as `dpsplit detect` gives on the same stream in a file, where each frame is known
 MAX_UNFINISHED_COUNT = 20  # of a killed process, per device: 2 s of frames, which a stall can leave pending
@@ -47,13 +49,41 @@ def find_frame_offset(history, host, lines):
     errors = []
     for _, line in lines:
         x = get_person_x((line["frame_index"] + offset) / FPS)
-        if x is not None and line["boxes"]:
+        if x is not None and line["boxes"] and line["reason"] != "device_overloaded":  # that can repeat earlier boxes
             errors.append(min(((box["x0"] + box["x1"]) / 2 / WIDTH - x for box in line["boxes"]), key=abs))
     if len(errors) > 100:
         frame_error = statistics.median(errors) / (SPEED_WIDTHS_PER_S / FPS)
-        print(f"{host}: boxes are {frame_error:.2f} frames ahead")
         history.check_item("frame identity", abs(frame_error - BOX_BIAS_FRAMES) < 0.5, host, frame_error)
     return offset
+
+
+def number_frames(history, host, lines):
+    """Yield each line with its frame's number. Only a pause or a reconnection after a lag may leave frames out."""
+    parts = [[lines[0]]]
+    for (earlier_s, earlier), (time_s, later) in itertools.pairwise(lines):
+        step = later["frame_index"] - earlier["frame_index"]
+        is_paused = any(fault.action == "pause" for fault in history.list_faults(time_s - 8, time_s, host))
+        has_lagged = time_s - earlier_s > 1 and earlier["latency_ms"] > MIN_RECONNECTION_LAG_MS
+        history.check_item(
+            "D1 real", step == 1 or (step > 1 and (is_paused or has_lagged)), host, step, earlier["latency_ms"]
+        )
+        if step != 1:
+            print(f"{host}: {step - 1} frames have no result {history.describe_time(time_s, host)}")
+            parts.append([])
+        parts[-1].append((time_s, later))
+    for part in parts:
+        offset = find_frame_offset(history, host, part)
+        yield from ((time_s, line, line["frame_index"] + offset) for time_s, line in part)
+
+
+def check_deadline(history, deadline_s, read_at_s, detail):
+    """A line that was read late cannot be judged if the rig itself stalled from before the deadline until that read."""
+    is_late = read_at_s > deadline_s
+    stalls = history.records["rig_stall"] if is_late else ()
+    if any(start_s < deadline_s and end_s > read_at_s - READ_DURATION_S for end_s, _, _, start_s in stalls):
+        print("D2 cannot be judged for", detail)
+    else:
+        history.check_item("D2 real", not is_late, *detail)
 
 
 def check_real_results(history):
@@ -69,7 +99,6 @@ def check_real_results(history):
         lines = [(time_s, line) for time_s, line in lines if float(start_text) < time_s < end_s + 0.1]
         if not lines:
             continue
-        offset = find_frame_offset(history, host, lines)
         # When each served release was created and answered. No two results may rest on the same one.
         served = collections.deque(
             sorted(
@@ -78,14 +107,8 @@ def check_real_results(history):
                 if row[1] == run and key in reply_times_s
             )
         )
-        for (_, earlier), (time_s, later) in itertools.pairwise(lines):
-            step = later["frame_index"] - earlier["frame_index"]
-            is_paused = any(fault.action == "pause" for fault in history.list_faults(time_s - 8, time_s, host))
-            history.check_item(
-                "D1 real", step == 1 or (step > 1 and is_paused), host, step, history.describe_time(time_s)
-            )
-        for time_s, line in lines:
-            captured_at_s = captures.get((host, line["frame_index"] + offset))
+        for time_s, line, number in number_frames(history, host, lines):
+            captured_at_s = captures.get((host, number))
             history.check_item("D1 real", captured_at_s is not None, host, "no such frame", line["frame_index"])
             if captured_at_s is None:
                 continue
@@ -98,7 +121,7 @@ def check_real_results(history):
                 calm_counts[line["reason"] or "offloaded"] += 1
             if line["source"] == "offloaded":
                 detail = host, line["frame_index"], line["latency_ms"], round(1000 * (time_s - captured_at_s), 1)
-                history.check_item("D2 real", time_s - captured_at_s <= DEADLINE_S, *detail)
+                check_deadline(history, captured_at_s + DEADLINE_S, time_s, detail)
                 while served and served[0][0] < captured_at_s:
                     served.popleft()
                 match = next((item for item in itertools.islice(served, 3) if item[1] < time_s), None)

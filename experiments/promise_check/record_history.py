@@ -274,7 +274,7 @@ async def run_lease_faults(cluster, seed):
         await asyncio.sleep(20)
     for _ in range(3):  # short runs get a short lease, which the next dead zone outlasts
         await cluster.apply_fault("real-3", "kill", 0.3)
-        await asyncio.sleep(12)
+        await asyncio.sleep(22)
     dead_zones = asyncio.gather(
         cluster.apply_fault("real-3", "partition", 170), cluster.apply_fault("bus", "partition", 40)
     )
