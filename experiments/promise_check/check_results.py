@@ -44,8 +44,10 @@ def check_scripted_results(history):
 
 
 def find_frame_offset(history, host, lines):
-    """Return a run's frame number minus its `frame_index`. The timestamps suggest it, and the boxes confirm it."""
-    offset = round(statistics.median(line["timestamp"] * FPS - line["frame_index"] for _, line in lines))
+    """Return a run's frame number minus its `frame_index`. The latencies suggest it, and the boxes confirm it."""
+    offset = round(
+        statistics.median((time_s - line["latency_ms"] / 1000) * FPS - line["frame_index"] for time_s, line in lines)
+    )
     errors = []
     for _, line in lines:
         x = get_person_x((line["frame_index"] + offset) / FPS)
@@ -157,7 +159,23 @@ def report_recovery(history):
     print("longest waits for a served release, with the camera and the time:", sorted(waits, reverse=True)[:6])
 
 
+def report_failovers(history):
+    """Print the local results of each real camera in the 3 s after its edge alone has failed. The manual allows 3."""
+    counts = []
+    for fault in history.list_faults(0, math.inf, "edge"):
+        for name in sorted({row[1] for row in history.records["line"]} - {"clone"}):
+            edges = [
+                r.edge for r in history.replies if r.key[0] == name and fault.start_s - 0.5 < r.time_s < fault.start_s
+            ]
+            is_alone = len(history.list_faults(fault.start_s - 5, fault.start_s + 3, ("edge", name))) == 1
+            if is_alone and set(edges) == {fault.name}:
+                lines = [row[3] for row in history.records["line"] if row[1] == name and 0 < row[0] - fault.start_s < 3]
+                counts.append((sum(line["reason"] in ("timeout", "edge_unreachable") for line in lines), fault.action))
+    print("frames lost in a failover:", sorted(counts))
+
+
 def check_results(history):
     check_scripted_results(history)
     check_real_results(history)
     report_recovery(history)
+    report_failovers(history)
