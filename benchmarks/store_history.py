@@ -8,11 +8,13 @@ import asyncio
 import contextlib
 import json
 import random
+import secrets
 import shutil
 import tempfile
 import time
 from pathlib import Path
 
+from dpsplit.administration.operator_client import build_log_put
 from dpsplit.administration.recovery.backup_file import write_backup
 from dpsplit.administration.recovery.fenced_writer import start_fenced_writer
 from dpsplit.administration.recovery.restore import restore_backup
@@ -22,6 +24,7 @@ from dpsplit.launcher.initialization import OPERATOR_NAME, initialize_deployment
 from dpsplit.launcher.local_configuration import build_local_table
 from dpsplit.launcher.processes import Launcher
 from dpsplit.launcher.roles import ServerProgram
+from dpsplit.protocol.account_messages import OperatorAction
 from dpsplit.protocol.codec import encode_message
 from dpsplit.protocol.health_messages import GET_HEALTH
 from dpsplit.protocol.identity import Role
@@ -42,7 +45,7 @@ import uvloop
 
 from store_sizing import ChargeLoad
 
-BATCH_VERSION_COUNT = 500
+PAGE_VERSION_COUNT = 90
 CHARGES_PER_S = 170  # of 40,000 cameras
 
 
@@ -61,14 +64,22 @@ async def write_versions(store, options):
     writer = await start_fenced_writer(store)
     statement = ModelVersion(options.version_count, bytes(32), 0, "base", 0, b"", 0)
     await writer.write_values({LATEST_VERSION_KEY: encode_message(Signed(encode_message(statement), b""))})
-    for start in range(1, options.version_count + 1, BATCH_VERSION_COUNT):
+
+    def build_page(start):
         values = {}
-        for version in range(start, min(start + BATCH_VERSION_COUNT, options.version_count + 1)):
+        for version in range(start, min(start + PAGE_VERSION_COUNT, options.version_count + 1)):
             values |= build_values(version, options)
             statement = ModelVersion(version, bytes(32), version - 1, "round", version, bytes(32), 1500)
             record = VersionRecord(Signed(encode_message(statement), bytes(64)), time.time(), 1, version, 0)
             values[build_key(VERSION_PREFIX, version)] = encode_message(record)
-        await writer.write_values(values)
+            action = OperatorAction(
+                action_id=secrets.token_hex(8), time_s=time.time(), operator=OPERATOR_NAME, action="approve_model"
+            )
+            action.changes["model"] = {"version": version, "serial": version}
+            values |= build_log_put(action)
+        return values
+
+    await writer.write_pages(map(build_page, range(1, options.version_count + 1, PAGE_VERSION_COUNT)))
     await writer.commit_last_write({COMPLETE_KEY: b""}, unique_key=COMPLETE_KEY)
 
 

@@ -66,6 +66,16 @@ async def test_transactions_that_write_one_key_keep_their_own_values(backend, et
     assert [item.puts[KEYS[0]] for item in transactions] == [b"small", *map(encode_reference, VALUES)]
 
 
+async def test_restore_to_a_slow_disk_starts_a_sweep(backend, etcd, peer):
+    transactions = [Transaction({}, {KEYS[0]: VALUES[0]})]
+    await backend.commit_transactions(transactions)
+    assert not backend._is_sweep_due.is_set()
+    peer.write_duration_s = 3
+    await backend.commit_transactions(transactions)
+    assert etcd.commit_transactions.call_args.args == (transactions,)
+    assert backend._is_sweep_due.is_set()
+
+
 async def test_value_with_the_form_of_a_reference_is_refused(backend, etcd):
     with pytest.raises(InvalidInputError, match=KEYS[0]):
         await backend.commit_transactions([Transaction({}, {KEYS[0]: encode_reference(VALUES[0])})])

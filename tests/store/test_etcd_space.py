@@ -7,7 +7,7 @@ import pytest
 from aetcd import rpc
 
 from dpsplit.common.errors import UnavailableError
-from dpsplit.store.etcd import space
+from dpsplit.store.etcd import backend, space
 
 
 class FakeProcess:
@@ -25,10 +25,10 @@ class FakeProcess:
         return self.status
 
 
-async def run_intervals(processes):
+async def run_intervals(processes, scanned_revisions=()):
     get_serving_process = mock.Mock(side_effect=[*processes, asyncio.CancelledError])
     with mock.patch.object(space, "HISTORY_RETENTION_S", 0), pytest.raises(asyncio.CancelledError):
-        await space.compact_history(get_serving_process)
+        await space.compact_history(get_serving_process, mock.AsyncMock(return_value=scanned_revisions))
 
 
 @pytest.mark.parametrize(
@@ -45,3 +45,18 @@ async def test_revision_of_an_earlier_process_is_not_compacted():
     later = FakeProcess(is_leader=True)
     await run_intervals([earlier, UnavailableError("no quorum"), later, later])
     assert later.compactions == [(200, 100)]
+
+
+async def test_running_scan_keeps_its_snapshot_for_ten_intervals():
+    process = FakeProcess(is_leader=True)
+    await run_intervals([process] * 13, [250, 900])
+    assert [revision for _, revision in process.compactions] == [100, 200, *[250] * 9, 300]
+
+
+async def test_scan_counts_as_running_for_one_interval_after_a_page():
+    process = mock.AsyncMock(**{"send_request.return_value": rpc.RangeResponse()})
+    etcd_backend = backend.EtcdBackend(lambda: process)
+    await etcd_backend.scan_page("accounts/", "accounts/a", 250)
+    assert etcd_backend.list_scanned_revisions() == [250]
+    with mock.patch.object(backend, "HISTORY_RETENTION_S", 0):
+        assert etcd_backend.list_scanned_revisions() == []

@@ -2,10 +2,11 @@
 
 import asyncio
 import functools
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 from dpsplit.common.errors import ConflictError
+from dpsplit.common.tasks import run_concurrently
 from dpsplit.store.backend import TARGET_BATCH_BYTES
 from dpsplit.store.interface import ABSENT_REVISION, COMPLETE_KEY, ROLLBACK_KEY, Store, Transaction
 from dpsplit.transport.rpc_client import retry_unavailable
@@ -16,6 +17,7 @@ SOURCE_PATH_KEY = "store/reconcile_source"
 _CONTROL_KEYS = (FENCE_KEY, SOURCE_PATH_KEY, ROLLBACK_KEY)  # only the last write deletes these
 _TRANSACTION_KEY_COUNT = 16
 _BATCH_TRANSACTION_COUNT = 64
+_CONCURRENT_BATCH_COUNT = 4
 _FENCED_MESSAGE = "another restore has started to write this store"
 
 
@@ -28,13 +30,17 @@ class FencedWriter:
 
     async def write_values(self, values: Mapping[str, bytes | None]) -> None:
         """Write the keys in no particular order, and delete those whose value is None."""
-        for keys in _split_batches(values):
-            batch = []
-            for start in range(0, len(keys), _TRANSACTION_KEY_COUNT):
-                group = keys[start : start + _TRANSACTION_KEY_COUNT]
-                puts = {key: value for key in group if (value := values[key]) is not None}
-                batch.append(Transaction(self.fence, puts, [key for key in group if key not in puts]))
-            await retry_unavailable(functools.partial(self._commit_batch, batch))
+        await self.write_pages([values])
+
+    async def write_pages(self, pages: Iterable[Mapping[str, bytes | None]]) -> None:
+        """`write_values` for each page, in no particular order. Only a few pages are in memory at a time."""
+        batches = (self._build_batch(page, keys) for page in pages for keys in _split_batches(page))
+
+        async def commit_batches() -> None:
+            for batch in batches:
+                await retry_unavailable(functools.partial(self._commit_batch, batch))
+
+        await run_concurrently(*(commit_batches() for _ in range(_CONCURRENT_BATCH_COUNT)))
 
     async def commit_last_write(self, puts: Mapping[str, bytes], *, unique_key: str) -> None:
         """Write `puts` and remove the fence atomically. No other writer's `puts` may have `unique_key`.
@@ -44,6 +50,14 @@ class FencedWriter:
         await retry_unavailable(lambda: self.store.commit_transaction(Transaction(self.fence, puts, _CONTROL_KEYS)))
         if not await retry_unavailable(lambda: self.store.get_entry(unique_key)):
             raise ConflictError(_FENCED_MESSAGE)
+
+    def _build_batch(self, values: Mapping[str, bytes | None], keys: Sequence[str]) -> list[Transaction]:
+        batch = []
+        for start in range(0, len(keys), _TRANSACTION_KEY_COUNT):
+            group = keys[start : start + _TRANSACTION_KEY_COUNT]
+            puts = {key: value for key in group if (value := values[key]) is not None}
+            batch.append(Transaction(self.fence, puts, [key for key in group if key not in puts]))
+        return batch
 
     async def _commit_batch(self, transactions: Sequence[Transaction]) -> None:
         if None in await asyncio.gather(*map(self.store.commit_transaction, transactions)):

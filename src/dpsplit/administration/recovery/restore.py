@@ -143,11 +143,10 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
     async for entries in iterate_current_pages(store, ""):
         await writer.write_values(dict.fromkeys(entries))
     writer = await start_fenced_writer(store)
-    for page in read_pages(plan.path, plan.copied_page_indexes):
-        await writer.write_values({key: value for key, value in page.items() if is_copied_key(key)})
+    pages = read_pages(plan.path, plan.copied_page_indexes)
+    await writer.write_pages({key: value for key, value in page.items() if is_copied_key(key)} for page in pages)
     for file in plan.version_files:
-        for page in read_version_pages(plan.path, file):
-            await writer.write_values(page)
+        await writer.write_pages(read_version_pages(plan.path, file))
     await writer.write_values(await merge_model_changes(store, plan.changes))
     snapshots = decode_snapshots(plan.values)
     values = merge_changes({key: plan.values[key] for key in plan.values if not key.startswith("store/")}, plan.changes)

@@ -12,7 +12,7 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import TypeVar
 
 from dpsplit.common.errors import ConflictError, DpsplitError, InvalidInputError, UnavailableError
-from dpsplit.common.tasks import run_concurrently
+from dpsplit.common.tasks import run_concurrently, wait_with_timeout
 from dpsplit.configuration.endpoints import StoreEndpoint
 from dpsplit.protocol.identity import Role
 from dpsplit.store.backend import NO_SNAPSHOT, Backend, Page
@@ -62,6 +62,7 @@ class ArchivingBackend:
         self._store = StoreClient(backend, Role.OPERATOR)
         self._problems = runtime.health.problems
         self._restore_error = ""  # why the current sweep could not restore a value
+        self._is_sweep_due = asyncio.Event()
 
     async def get_entries(self, keys: list[str]) -> list[Entry | None]:
         entries = zip(keys, await self._backend.get_entries(keys), strict=True)
@@ -79,7 +80,11 @@ class ArchivingBackend:
             if is_reference(key, value):
                 raise InvalidInputError(f"the value of {key} has the form of a reference to the archive")
         if blob_puts and not await self._store.get_entry(COMPLETE_KEY):
-            references = await self._archive_old_values(blob_puts, _CALL_TIMEOUT_S)
+            timeout_s = _CALL_TIMEOUT_S + sum(len(value) for _, value in blob_puts) / 2**20
+            references = await self._archive_old_values(blob_puts, timeout_s)
+            if references is None:  # or they would fill the quota until the daily sweep
+                self._is_sweep_due.set()
+                references = {}
             transactions = [
                 dataclasses.replace(item, puts={put[0]: references.get(put, put[1]) for put in item.puts.items()})
                 for item in transactions
@@ -95,10 +100,13 @@ class ArchivingBackend:
         async with self._store:
             while True:
                 self._restore_error = ""
+                self._is_sweep_due.clear()
                 await self._sweep_keys()
                 if not self._restore_error:
                     self._problems.pop(_PROBLEM_LABEL, None)
-                await asyncio.sleep(_MIN_SWEEP_INTERVAL_S if self._restore_error else interval_s)
+                delay_s = _MIN_SWEEP_INTERVAL_S if self._restore_error else interval_s
+                if await wait_with_timeout(self._is_sweep_due.wait(), delay_s):
+                    await asyncio.sleep(_RETRY_DELAY_S)
 
     async def _sweep_keys(self) -> None:
         after_key = ""
@@ -140,7 +148,7 @@ class ArchivingBackend:
 
     async def _move_values(self, entries: Mapping[str, Entry]) -> None:
         puts = [(key, entry.value) for key, entry in entries.items()]
-        references = await self._archive_old_values(puts, _SWEEP_CALL_TIMEOUT_S)
+        references = await self._archive_old_values(puts, _SWEEP_CALL_TIMEOUT_S) or {}
         await run_concurrently(
             *(
                 self._store.commit_transaction(Transaction({key: entries[key].revision}, {key: reference}))
@@ -148,8 +156,8 @@ class ArchivingBackend:
             )
         )
 
-    async def _archive_old_values(self, puts: Sequence[_Put], timeout_s: float) -> dict[_Put, bytes]:
-        """Return the references of those `puts` that are old. Return none unless every member has their values."""
+    async def _archive_old_values(self, puts: Sequence[_Put], timeout_s: float) -> dict[_Put, bytes] | None:
+        """Return the references of those `puts` that are old. Return None unless every member has their values."""
         if all(len(value) < _MIN_ARCHIVED_BYTES for _, value in puts):
             return {}
         latest_version, _ = await read_latest_entry(self._store)
@@ -162,7 +170,7 @@ class ArchivingBackend:
                 ]
                 await run_concurrently(self._archive.write_values(group), *calls)
         except DpsplitError:  # they stay in etcd until a later sweep
-            return {}
+            return None
         return {(key, value): encode_reference(value) for key, value in old_puts}
 
     async def _resolve_entries(self, entries: dict[str, Entry]) -> dict[str, Entry]:

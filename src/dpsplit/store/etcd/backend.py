@@ -8,6 +8,7 @@ later entry has committed in the same term, which puts the commit index on two d
 
 import bisect
 import contextlib
+import time
 from collections.abc import AsyncIterator, Callable
 from typing import Any
 
@@ -22,6 +23,7 @@ from dpsplit.store.etcd.references import BLOB_KEY_PATTERN, get_value_size
 from dpsplit.store.interface import MODEL_BLOB_PREFIX, Entry, Transaction
 from dpsplit.store.records import build_key
 
+HISTORY_RETENTION_S = 60.0  # also the longest pause of a scan
 # No client can name these keys, and no scan includes them.
 PROBE_KEY = PREFIX_END.encode()
 EPOCH_KEY = PROBE_KEY + b"epoch"
@@ -45,6 +47,7 @@ class EtcdBackend:
         self._get_process = get_process
         self._durable_revision: tuple[EtcdProcess | None, int] = (None, 0)
         self._boundary_keys: list[bytes] = []
+        self._scan_times_s: dict[int, float] = {}  # by snapshot: when a scan last continued from it
         self._snapshot_batcher = Batcher(self._create_snapshots, max_running_count=2)
 
     async def get_entries(self, keys: list[str]) -> list[Entry | None]:
@@ -75,6 +78,8 @@ class EtcdBackend:
         has_applied_snapshot = snapshot_id in (NEW_SNAPSHOT, NO_SNAPSHOT)
         if has_applied_snapshot:
             process, snapshot_id = await self._snapshot_batcher.submit_item(None)
+        else:
+            self._scan_times_s[snapshot_id] = time.monotonic()
         entries: dict[str, Entry] = {}
         start_key, end_key = max(prefix, after_key + "\0").encode(), (prefix + PREFIX_END).encode()
         size_bytes = range_index = 0
@@ -106,6 +111,12 @@ class EtcdBackend:
             was_range_empty = not response.kvs
             range_index += not was_range_empty
         return Page(entries, snapshot_id, is_last=start_key >= end_key)
+
+    def list_scanned_revisions(self) -> list[int]:
+        """Return the snapshots that scans have read within `HISTORY_RETENTION_S`, and forget the others."""
+        min_time_s = time.monotonic() - HISTORY_RETENTION_S
+        self._scan_times_s = {key: time_s for key, time_s in self._scan_times_s.items() if time_s > min_time_s}
+        return list(self._scan_times_s)
 
     async def check_health(self) -> None:
         await self.get_entries([])

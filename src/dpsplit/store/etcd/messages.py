@@ -7,7 +7,7 @@ from typing import Annotated, Any, Literal, NamedTuple, cast
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from dpsplit.common.errors import UnavailableError
+from dpsplit.common.errors import DpsplitError, UnavailableError
 from dpsplit.configuration.endpoints import StoreEndpoint
 from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Count, Empty
@@ -182,6 +182,7 @@ START_MEMBER = Method("start_member", StartRequest, Empty, [Role.STORE], version
 ADMIT_LEARNER = Method("admit_learner", AdmitRequest, AdmitResponse, [Role.STORE], version=1)
 PROMOTE_LEARNER = Method("promote_learner", PromoteRequest, Empty, [Role.STORE], version=1)
 PING_MEMBER = Method("ping_member", Empty, Empty, [Role.STORE])
+LIST_SCANNED_REVISIONS = Method("list_scanned_revisions", Empty, list[int], [Role.STORE])
 SET_DISK_ASIDE = Method("set_disk_aside", int, Empty, [Role.STORE])  # takes the run identifier
 COMPUTE_DIGEST = Method("compute_digest", DigestRequest, bytes, [Role.STORE])
 COMPUTE_DISK_DIGEST = Method("compute_disk_digest", DiskDigestRequest, bytes, [Role.STORE])
@@ -227,3 +228,16 @@ async def collect_statuses(runtime: Runtime, endpoints: Sequence[StoreEndpoint])
 
     statuses = await asyncio.gather(*map(request_status, endpoints))
     return {endpoint: status for endpoint, status in zip(endpoints, statuses, strict=True) if status}
+
+
+async def collect_scanned_revisions(runtime: Runtime) -> list[int]:
+    """Return the snapshots of the running scans, on every member that answers."""
+
+    async def request_revisions(endpoint: StoreEndpoint) -> list[int]:
+        try:
+            return await runtime.client.call_method(endpoint, LIST_SCANNED_REVISIONS, Empty())
+        except DpsplitError:
+            return []
+
+    lists = await asyncio.gather(*map(request_revisions, get_member_endpoints(runtime)))
+    return [revision for revisions in lists for revision in revisions]

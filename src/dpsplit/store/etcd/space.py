@@ -9,32 +9,41 @@ etcd's own compaction is off too. It would drop the history at which a restart c
 import asyncio
 import collections
 import contextlib
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from aetcd import rpc
 
-from dpsplit.common.errors import UnavailableError
-from dpsplit.store.etcd.backend import PROBE_KEY
+from dpsplit.common.errors import DpsplitError
+from dpsplit.store.etcd.backend import HISTORY_RETENTION_S, PROBE_KEY
 from dpsplit.store.etcd.process import EtcdProcess
 
 COMPACTION_TIMEOUT_S = 600.0
-HISTORY_RETENTION_S = 60.0  # also the longest duration of a scan
+_MAX_SCAN_INTERVAL_COUNT = 10  # of `HISTORY_RETENTION_S`, for which a running scan keeps its snapshot
 
 
-async def compact_history(get_serving_process: Callable[[], EtcdProcess]) -> None:
-    """Drop the values that were superseded over `HISTORY_RETENTION_S` ago, until cancelled.
+async def compact_history(
+    get_serving_process: Callable[[], EtcdProcess], list_scanned_revisions: Callable[[], Awaitable[list[int]]]
+) -> None:
+    """Drop the values that were superseded over `HISTORY_RETENTION_S` ago and that no scan reads, until cancelled.
 
     A follower lags by one interval, so its request has an effect only while the leader's supervisor is stalled.
     """
-    samples = collections.deque[tuple[EtcdProcess, int]](maxlen=3)  # of the revision, oldest first
+    revisions = collections.deque[int](maxlen=_MAX_SCAN_INTERVAL_COUNT + 1)  # one per interval, oldest first
+    sampled_process = None
     while True:
-        with contextlib.suppress(UnavailableError):  # this member does not serve, or the revision is compacted
+        with contextlib.suppress(DpsplitError):  # this member does not serve, or the revision is compacted
             process = get_serving_process()
+            if process is not sampled_process:
+                sampled_process = process
+                revisions.clear()
             status = await process.send_request(rpc.StatusRequest())
-            samples.append((process, status.header.revision))
+            revisions.append(status.header.revision)
             age = 1 if status.leader == status.header.member_id else 2
-            if len(samples) > age and samples[-1 - age][0] is process:
-                await process.send_request(rpc.CompactionRequest(revision=samples[-1 - age][1]))
+            if len(revisions) > age:
+                revision = min([revisions[-1 - age], *await list_scanned_revisions()])
+                if len(revisions) == revisions.maxlen:
+                    revision = max(revision, revisions[0])
+                await process.send_request(rpc.CompactionRequest(revision=revision))
         await asyncio.sleep(HISTORY_RETENTION_S)
 
 

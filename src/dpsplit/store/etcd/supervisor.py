@@ -61,11 +61,16 @@ async def run_supervisor(runtime: Runtime) -> None:
         archiving_backend = ArchivingBackend(backend, archive, runtime)
         service = StoreService(archiving_backend, runtime)
         agreement = AgreementChecker(runtime, member, backend)
+
+        async def list_scanned_revisions(*_: object) -> list[int]:
+            return backend.list_scanned_revisions()
+
         handlers: Handlers = {
             **service.handlers,
             **archive.handlers,
             messages.GET_MEMBER_STATUS: member.get_status,
             messages.PING_MEMBER: answer_ping,
+            messages.LIST_SCANNED_REVISIONS: list_scanned_revisions,
             messages.STOP_MEMBER: member.stop_member,
             messages.INSPECT_MEMBER: member.inspect_member,
             messages.INSPECT_CALLER_DISK: member.inspect_caller_disk,
@@ -92,7 +97,7 @@ async def run_supervisor(runtime: Runtime) -> None:
                     service.write_heartbeats(),
                     archiving_backend.sweep_archive(),
                     agreement.compare_members(),
-                    compact_history(member.get_serving_process),
+                    compact_history(member.get_serving_process, lambda: messages.collect_scanned_revisions(runtime)),
                     watch_disk_latency(runtime, member),
                     watch_link_latency(runtime, member),
                     guard.remove_revoked_members(),
