@@ -73,6 +73,7 @@ scale = float(sys.argv.pop(1))
 server._MIN_STORE_BATCH_INTERVAL_S /= scale
 datagram_server.RECEIVE_BUFFER_BYTES = round(datagram_server.RECEIVE_BUFFER_BYTES * scale)
 datagram_server.MAX_RUNNING_COUNT = round(datagram_server.MAX_RUNNING_COUNT * max(scale, 0.5))
+datagram_server._MAX_READ_COUNT = round(datagram_server._MAX_READ_COUNT * scale)
 retry_schedule.RETRY_RATE_PER_S *= scale
 runpy.run_module("dpsplit", run_name="__main__")
 """

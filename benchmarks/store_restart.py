@@ -56,17 +56,18 @@ def build_enrollments(configuration, indexes):
 
 
 def run_enrollment(directory, indexes):
-    """In a process of its own: return whether one attempt has succeeded."""
+    """In a process of its own: make one attempt, and return its error, or ""."""
     configuration = load_configuration(directory)
 
     async def enroll_devices():
         async with open_operator_client(Runtime(configuration, Role.OPERATOR, OPERATOR_NAME)) as client:
             await client.enroll_devices(build_enrollments(configuration, indexes))
 
-    with contextlib.suppress(DpsplitError):
+    try:
         uvloop.run(enroll_devices())
-        return True
-    return False
+    except DpsplitError as error:
+        return str(error)
+    return ""
 
 
 async def write_records(enrollments, client):
@@ -100,7 +101,7 @@ def fill_store(directory, options, report):
         uvloop.run(call_operator(configuration, lambda client: client.read_statement()))
         start_s = time.monotonic()
         ranges = [range(index, options.device_count, count) for index in range(count)]
-        report["failed_enrollment_count"] = list(pool.map(run_enrollment, [directory] * count, ranges)).count(False)
+        report["enrollment_errors"] = list(filter(None, pool.map(run_enrollment, [directory] * count, ranges)))
         report["enrollment_s"] = round(time.monotonic() - start_s, 1)
         enrollments = build_enrollments(configuration, range(options.device_count))
         uvloop.run(call_operator(configuration, functools.partial(write_records, enrollments)))

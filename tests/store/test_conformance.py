@@ -249,3 +249,18 @@ async def test_client_returns_to_its_own_member(deployment, monkeypatch):
         store.backend._index = len(deployment.configuration.store.members) - 1
         async with run_in_background(store.balance_members()):
             await wait_until(lambda: store.backend._index == 0)
+
+
+async def test_command_continues_its_scan_after_a_stall(store, monkeypatch):
+    await put_values(store, {"stall/a": b"1", "stall/b": b"2"})
+    read_page = store.backend._read_from_any_member
+    errors = [UnavailableError("no answer")] * 2
+
+    async def fail_twice(*arguments):
+        if errors:
+            raise errors.pop()
+        return await read_page(*arguments)
+
+    monkeypatch.setattr(store.backend, "_read_from_any_member", fail_twice)
+    entries, _ = await store.read_page("stall/", "stall/a")
+    assert (list(entries), errors) == (["stall/b"], [])

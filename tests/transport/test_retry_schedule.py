@@ -7,7 +7,7 @@ from dpsplit.transport.retry_schedule import RETRY_RATE_PER_S, RetrySchedule
 
 def test_deferred_callers_return_at_the_retry_rate():
     schedule = RetrySchedule()
-    due_times_s = [now_s + schedule.reserve_delay_s(now_s) for now_s in np.linspace(0, 2, 25_000)]
+    due_times_s = [now_s + schedule.reserve_delay_s(now_s) for now_s in np.linspace(0, 2, 20_000)]
     assert np.diff(due_times_s) == pytest.approx(1 / RETRY_RATE_PER_S)
 
 

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import functools
+import math
 import random
 import time
 from typing import Annotated, NamedTuple
@@ -16,7 +18,13 @@ from dpsplit.protocol.partitions import Partition
 from dpsplit.store.access import MAX_KEY_BYTES
 from dpsplit.store.backend import MAX_BATCH_ITEM_COUNT, NO_SNAPSHOT, TARGET_BATCH_BYTES, Page
 from dpsplit.store.interface import MAX_TRANSACTION_KEY_COUNT, MAX_VALUE_BYTES, Entry, Transaction
-from dpsplit.transport.rpc_client import DEFAULT_TIMEOUT_S, generate_backoff_delays
+from dpsplit.transport.rpc_client import (
+    DEFAULT_TIMEOUT_S,
+    RETRY_TIMEOUT_S,
+    ContentionError,
+    generate_backoff_delays,
+    retry_unavailable,
+)
 from dpsplit.transport.runtime import Runtime
 
 _CLIENT_ROLES = (Role.ACCOUNTANT, Role.COORDINATOR, Role.FEED, Role.OPERATOR)
@@ -79,6 +87,7 @@ class RemoteBackend:
         self._index = random.randrange(len(self._endpoints))
         self._is_member_confirmed = False
         self._timeout_count = 0
+        self._refused_at_s = -math.inf  # when a busy member last refused a bulk call
 
     @property
     def _is_replicated(self) -> bool:
@@ -96,7 +105,11 @@ class RemoteBackend:
 
     async def scan_page(self, prefix: str, after_key: str, snapshot_id: int) -> Page:
         request = ScanRequest(prefix, after_key, snapshot_id)
-        return await self._read_from_any_member(SCAN_PAGE, request, TARGET_BATCH_BYTES)
+        read_page = functools.partial(self._read_from_any_member, SCAN_PAGE, request, TARGET_BATCH_BYTES)
+        # A stall of the store must not discard the minutes of work that a command, such as a backup, has done.
+        return await (
+            retry_unavailable(read_page) if after_key and self._runtime.role is Role.OPERATOR else read_page()
+        )
 
     async def scan_partition(self, prefix: str, partition: Partition) -> dict[str, Entry]:
         """Its timeout is long, so a member that stops answering other reads meanwhile ends it."""
@@ -153,6 +166,7 @@ class RemoteBackend:
             try:
                 return await self._send_request(method, request, size_bytes)
             except NoSpareCapacityError:
+                self._refused_at_s = time.monotonic()
                 await asyncio.sleep(next(delays_s))
 
     async def _send_request(self, method: Method[RequestT, ResponseT], request: RequestT, size_bytes: int) -> ResponseT:
@@ -169,7 +183,9 @@ class RemoteBackend:
                 self._index = (index + 1) % len(self._endpoints)
                 self._is_member_confirmed = False
                 self._timeout_count += time.monotonic() - started_at_s > _FAILOVER_TIMEOUT_S / 2
-            raise UnavailableError(f"the store is unavailable: {error}") from error
+            is_busy = started_at_s < self._refused_at_s + RETRY_TIMEOUT_S
+            error_type = ContentionError if is_busy else UnavailableError
+            raise error_type(f"the store is unavailable: {error}") from error
         self._is_member_confirmed |= index == self._index
         if time.monotonic() - started_at_s < _FAILOVER_TIMEOUT_S / 2:
             self._timeout_count = 0

@@ -9,8 +9,8 @@ import random
 
 from dpsplit.protocol.datagram_calls import MAX_DEFERRAL_MS
 
-# About what an accountant serves on a whole core. A slower one defers the surplus again, at a twentieth of the cost.
-RETRY_RATE_PER_S = 2500.0
+# Three quarters of what an accountant serves on a whole core. A slower one defers the surplus again.
+RETRY_RATE_PER_S = 1500.0
 _MIN_DELAY_S = 0.2
 _MAX_DELAY_S = MAX_DEFERRAL_MS / 1000
 

@@ -44,8 +44,8 @@ ERROR_CODE_HEADER = "Dpsplit-Error"
 DEFAULT_TIMEOUT_S = 3.0
 MAX_ERROR_BYTES = 4096
 KEEPALIVE_TIMEOUT_S = 15
+RETRY_TIMEOUT_S = 10
 
-_RETRY_TIMEOUT_S = 10
 _HEDGE_DELAY_S = 1.5
 _MAX_SOCKET_TIMEOUT_MS = 2**31 - 1
 _CLIENT_ROLES = (Role.DEVICE, Role.OPERATOR, Role.MONITOR)
@@ -63,6 +63,10 @@ _ZERO_LINGER = struct.pack("ii", 1, 0)  # a close then discards what the kernel 
 _ServerT = TypeVar("_ServerT")
 
 _logger = logging.getLogger(__name__)
+
+
+class ContentionError(UnavailableError):
+    """A call has failed while its server was working for other commands, so a repeat will succeed."""
 
 
 @dataclass
@@ -350,12 +354,14 @@ def generate_backoff_delays(*, first_delay_s: float = 0.2, max_delay_s: float = 
 
 
 async def retry_unavailable(operation: Callable[[], Awaitable[ResponseT]]) -> ResponseT:
-    """Repeat an idempotent `operation` for long enough to outlast a store failover."""
-    deadline_s, delays_s = time.monotonic() + _RETRY_TIMEOUT_S, generate_backoff_delays()
+    """Repeat an idempotent `operation` for long enough to outlast a store failover, or any contention."""
+    deadline_s, delays_s = time.monotonic() + RETRY_TIMEOUT_S, generate_backoff_delays()
     while True:
         try:
             return await operation()
-        except UnavailableError:
-            if time.monotonic() > deadline_s:
+        except UnavailableError as error:
+            if isinstance(error, ContentionError):
+                deadline_s = time.monotonic() + RETRY_TIMEOUT_S
+            elif time.monotonic() > deadline_s:
                 raise
             await asyncio.sleep(next(delays_s))

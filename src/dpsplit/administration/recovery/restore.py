@@ -44,7 +44,7 @@ from dpsplit.configuration.deployment import Configuration
 from dpsplit.privacy.update_mechanism import MIN_CONTRIBUTOR_COUNT
 from dpsplit.protocol.budget_messages import MAX_GRANT_S
 from dpsplit.rounds.coordinator.round_log import RoundLog
-from dpsplit.store.interface import COMPLETE_KEY, ROLLBACK_KEY, Transaction
+from dpsplit.store.interface import COMPLETE_KEY, MODEL_BLOB_PREFIX, ROLLBACK_KEY, Transaction
 from dpsplit.store.records import encode_record, iterate_current_pages, read_latest_entry, read_serving_entry
 from dpsplit.store.service import STATE_LIFETIME_S
 from dpsplit.store.statement_records import (
@@ -144,7 +144,9 @@ async def _load_backup(client: OperatorClient, plan: RestorePlan) -> RestoreResu
         await writer.write_values(dict.fromkeys(entries))
     writer = await start_fenced_writer(store)
     pages = read_pages(plan.path, plan.copied_page_indexes)
-    await writer.write_pages({key: value for key, value in page.items() if is_copied_key(key)} for page in pages)
+    # A member archives an old version's blobs at once only if it has the latest version's number, which precedes them.
+    for _, group in itertools.groupby(pages, lambda page: next(iter(page)).startswith(MODEL_BLOB_PREFIX)):
+        await writer.write_pages({key: value for key, value in page.items() if is_copied_key(key)} for page in group)
     for file in plan.version_files:
         await writer.write_pages(read_version_pages(plan.path, file))
     await writer.write_values(await merge_model_changes(store, plan.changes))

@@ -55,7 +55,7 @@ _RESUME_POLL_INTERVAL_S = 1.0
 _RETRY_SLACK_FRACTION = 1 / 3
 _MAX_BACKOFF_DELAY_S = 4.0
 # A move to the next accountant costs a request for its key. Without moves, a slow one would keep its whole share.
-_DEFERRAL_MOVE_PROBABILITY = 0.5
+_DEFERRAL_MOVE_PROBABILITY = 0.25
 _MIN_DEFERRAL_LIMIT_S = 1.0
 # A device does not know its fleet's size, but edges grow with it. So the attempts of all stay below 30,000 a second.
 _MAX_BACKOFF_DELAY_S_PER_EDGE = 0.1
