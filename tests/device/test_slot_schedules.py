@@ -12,6 +12,7 @@ from hypothesis import strategies as st
 
 from dpsplit.detector.model import load_packaged_model
 from dpsplit.device.camera.live_timing import LiveTiming
+from dpsplit.device.device import MeasuredSlots
 from dpsplit.device.link import mailbox as mailbox_module
 from dpsplit.device.link.mailbox import FrameMailbox, can_carry_request
 from dpsplit.device.link.offload_queue import REPLY_TIMEOUT_S
@@ -24,7 +25,7 @@ from dpsplit.device.link.slot_schedules import (
     LiveSlots,
     RequestReader,
 )
-from dpsplit.device.link_messages import FrameDetected, SlotTiming, StartCalls, StartFile
+from dpsplit.device.link_messages import FrameDetected, PlanSlots, SlotTiming, StartCalls, StartFile
 from dpsplit.device.source.slot_plan import Slot
 from dpsplit.device.source.time_axis import TimeAxis
 from dpsplit.device.source.video_schedule import BacklogError, FramePlan, LiveSchedule, SlotAssignment, StartedSlot
@@ -502,3 +503,12 @@ def test_overloaded_board_keeps_a_timely_wait_up_to_one_late_frame_in_three(
     for index in range(200):
         timing.observe_frame(SlotAssignment(Slot(index, 0), (), 0), 0.03 if index % late_interval else 0.1)
     assert timing.is_late == expected_is_late
+
+
+def test_in_process_device_loads_a_model_for_its_next_frame_after_a_backlog():
+    schedule = MeasuredSlots()
+    schedule.add_slots(PlanSlots((Slot(0, 0.0), Slot(2, 0.001)), 0.0))
+    schedule.take_slot(1.0)
+    assert schedule.find_unprepared_number() == 3
+    schedule.take_slot(1.0)
+    assert schedule.find_unprepared_number() == 3

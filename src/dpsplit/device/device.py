@@ -36,6 +36,10 @@ class MeasuredSlots(LiveSlots):
     def apply_request(self, status: int) -> None:
         pass
 
+    def find_unprepared_number(self) -> int:
+        """A frame is detected when its slot is planned, so a new model needs no lead."""
+        return self._slots[-1].number + 1 if self._slots else self.next_number
+
 
 class Device:
     """Construct it inside an event loop, keep `run` running, and call `submit_frame` from that loop.

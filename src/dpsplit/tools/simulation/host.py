@@ -56,7 +56,7 @@ _DENSE_NICENESS_BY_ROLE = dict.fromkeys(SERVER_ROLES, 10) | {Role.EDGE: 0, Role.
 _MIN_DENSE_FRAMES_PER_CORE_S = 2000
 _MAX_FRAMES_PER_CORE_S = 50
 _PRECOMPUTED_FRAME_WEIGHT = 0.005  # of a full device's frame
-_PRECOMPUTED_FRAME_TIME_S = 0.00007  # with the servers' share
+_PRECOMPUTED_FRAME_TIME_S = 0.00011  # with the servers' share, on a host whose sibling threads are busy too
 _FULL_DEVICE_NICENESS = 10
 _MIN_DENSE_FRAME_RATE = 1000
 
