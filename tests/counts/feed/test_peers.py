@@ -20,7 +20,7 @@ from dpsplit.protocol.identity import Role
 from dpsplit.protocol.messages import Empty
 from dpsplit.transport.network import Network
 from dpsplit.transport.rpc_client import retry_unavailable
-from tests.counts.feed.test_lost_disks import SERVICE_NAMES, count_crossings_at, count_walk
+from tests.counts.feed.test_lost_disks import SERVICE_NAMES, count_crossings_at, count_walk, replace_disk
 from tests.support.control_room import ControlRoom, poll_until, run_in_background
 from tests.support.feed import WALK, ScriptedWorker
 from tests.support.open_bugs import OpenBugError, expect_open_bug
@@ -150,6 +150,42 @@ async def test_a_service_with_many_edges_answers_while_its_poll_of_one_hangs(roo
             worker.add_frames(WALK)
             await poll_until(lambda: retry_unavailable(lambda: count_crossings_at(room, second)), expected_count.__eq__)
             assert await retry_unavailable(lambda: count_crossings_at(room, first)) == expected_count
+
+
+async def test_a_service_with_many_edges_waits_for_a_late_one_whose_counts_its_peer_has_lost(room, monkeypatch):
+    monkeypatch.setattr(catch_up, "_MAX_QUERIED_EDGE_COUNT", 0)
+    monkeypatch.setattr(catch_up, "_POLL_LIMITS", (2**16, 600))
+    first, second = room.configuration.feed_services
+    network = CutNetwork()
+    backlogged_names = set()
+    is_poll_held = asyncio.Event()
+    can_answer = asyncio.Event()
+    can_answer.set()
+
+    def wrap_handler(handler):
+        async def handle_call(caller, request):
+            if caller.name == first.name and not can_answer.is_set():
+                is_poll_held.set()
+                await can_answer.wait()
+            return await handler(caller, request)
+
+        return build_backlog_wrapper(backlogged_names)(handle_call)
+
+    async with run_first_service(room, network), room.run_scripted_edge(wrap_handler=wrap_handler) as worker:
+        assert await count_walk(room, worker) == 1
+        await poll_until(lambda: retry_unavailable(lambda: count_crossings_at(room, first)))
+        network.held_names = {second.name}
+        can_answer.clear()
+        await is_poll_held.wait()
+        worker.add_frames(WALK)
+        await poll_until(lambda: retry_unavailable(lambda: count_crossings_at(room, second)), (2).__eq__)
+        await replace_disk(room, second.name)
+        backlogged_names.add(second.name)
+        await room.start_server(name=second.name)
+        network.held_names.clear()
+        await asyncio.sleep(2)  # in which the first service reads its restarted peer
+        asyncio.get_running_loop().call_later(2, can_answer.set)
+        assert await retry_unavailable(lambda: count_crossings_at(room, first)) == 2
 
 
 async def test_a_client_completes_the_answers_of_a_service_that_reaches_neither_one_edge_nor_its_peer(

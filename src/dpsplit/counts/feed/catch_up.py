@@ -105,6 +105,7 @@ class CatchUp:
         self._runtime, self._thread, self._on_stored = runtime, thread, on_stored
         self._is_publisher_ready = is_publisher_ready
         self._edge_failed_at_s = time.monotonic()  # a peer may have reports from before it that no edge supplies
+        self._peer_restarted_at_s = -math.inf  # when a peer's new process, which may have lost counts, was last noticed
         self._edges: dict[str, _ReadProgress] = {}
         self._has_server_list, self._has_started = False, False
         self._peers: dict[str, _ReadProgress] = {}
@@ -261,6 +262,7 @@ class CatchUp:
         """Return whether a large fleet's counts are current without a further poll of every edge.
 
         Some edge of many is nearly always late. It gets a short time, after which its last seconds appear as missing.
+        That is safe only for reports that no peer can have returned before its restart.
         """
         if len(self._edges) <= _MAX_QUERIED_EDGE_COUNT or self.count_remaining_reports():
             return False
@@ -269,6 +271,7 @@ class CatchUp:
         await wait_with_timeout(self._wait_for_servers(late_edges, start_s), _MAX_QUERY_DELAY_S)
         await wait_with_timeout(self._wait_until(lambda: self._are_settled(peers, start_s)), _MAX_START_WAIT_S)
         has_counts_of_peers = all(peer.read_at_s >= start_s for peer in peers)
+        has_counts_of_peers &= self._are_settled(self._edges.values(), self._peer_restarted_at_s)
         return has_counts_of_peers and not self.count_remaining_reports()
 
     async def _wait_for_minutes(self, start_minute: int, end_minute: int, *, is_immediate: bool) -> bool:
@@ -429,6 +432,7 @@ class CatchUp:
                 )
                 is_new_instance = response.instance_id != request.instance_id
                 if is_new_instance:
+                    self._peer_restarted_at_s = time.monotonic()
                     offered, incident_id = {}, 0
                     list_hours = functools.partial(count_copies.list_last_copied_hours, state.connection)
                     for hour in await self._thread.run_function(list_hours):
