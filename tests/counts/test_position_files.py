@@ -110,3 +110,9 @@ def test_a_flipped_bit_in_a_stored_position_is_an_error(tmp_path):
     path.write_bytes(content)
     with pytest.raises(DpsplitError, match="delete it and import again"):
         read_day(tmp_path)
+
+
+def test_unreadable_day_is_an_error_that_the_page_and_the_api_can_show(tmp_path):
+    (tmp_path / "store" / "2026-01-31.npz").mkdir(parents=True)
+    with pytest.raises(DpsplitError, match=r"2026-01-31\.npz cannot be read"):
+        read_day(tmp_path)

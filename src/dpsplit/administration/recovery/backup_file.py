@@ -319,8 +319,13 @@ def _write_positions(
 ) -> dict[int, _SavedDay]:
     """Add this machine's days that differ from `base_days`. One that is unreadable keeps the base's positions."""
     directory = day_files.get_directory(runtime.configuration)
+    try:
+        days = day_files.list_days(directory)
+    except OSError as error:
+        problems.append(str(error))
+        return base_days
     saved_days = {}
-    for day in day_files.list_days(directory):
+    for day in days:
         if day in base_days:
             saved_days[day] = base_days[day]
         try:
@@ -349,10 +354,9 @@ def _restore_positions(runtime: Runtime, path: Path, header: BackupHeader, probl
         file_path = path.parent / (saved_day.file_name or path.name)
         try:
             tracks = day_files.decode_tracks(_read_positions(file_path, day, saved_day), file_path)
-        except InvalidInputError as error:
-            problems.append(str(error))
-        else:
             day_files.restore_tracks(directory, day, tracks)
+        except (OSError, DpsplitError) as error:  # the counts are merged nevertheless
+            problems.append(str(error))
 
 
 def _compute_coverage_digest(coverage: list[Coverage]) -> str:

@@ -1,7 +1,9 @@
 """The imported positions: one NumPy archive for each UTC day, whose CRC-32 reveals damage."""
 
 import contextlib
+import fnmatch
 import io
+import os
 import zipfile
 from pathlib import Path
 
@@ -30,7 +32,9 @@ def get_directory(configuration: Configuration) -> Path:
 
 
 def list_days(directory: Path) -> list[int]:
-    return sorted(int(np.datetime64(path.stem, "D").astype(int)) for path in directory.glob(_FILE_PATTERN))
+    """Raise OSError if `directory` exists and cannot be read. `Path.glob` would find no file in it."""
+    names = fnmatch.filter(os.listdir(directory), _FILE_PATTERN) if os.path.isdir(directory) else []  # noqa: PTH112, PTH208
+    return sorted(int(np.datetime64(Path(name).stem, "D").astype(int)) for name in names)
 
 
 def read_tracks(directory: Path, day: int) -> Tracks:
@@ -39,6 +43,8 @@ def read_tracks(directory: Path, day: int) -> Tracks:
         return decode_tracks(path.read_bytes(), path)
     except FileNotFoundError:
         return {}
+    except OSError as error:
+        raise DpsplitError(f"{path} cannot be read: {error.strerror}") from error
 
 
 def read_verified_content(directory: Path, day: int) -> bytes:
