@@ -1,10 +1,12 @@
 import errno
+import logging
 from unittest import mock
 
 import numba
 import pytest
 from numba.core.caching import IndexDataCacheFile, _CacheLocator
 
+from dpsplit.common import compilation
 from dpsplit.common.compilation import build_cached_compiler
 
 
@@ -29,6 +31,16 @@ def test_truncated_cache_file_is_rebuilt(tmp_path, pattern, size_bytes):
     assert compile_increment()(1) == 2
     assert (cached := compile_increment())(1) == 2
     assert cached.stats.cache_hits.total() == 1
+
+
+def test_only_a_start_without_cached_code_logs_its_compilation(caplog):
+    caplog.set_level(logging.INFO, compilation.__name__)
+    for expected_count in 1, 0:
+        compilation._log_compilation.cache_clear()
+        caplog.clear()
+        increment_value = compile_increment()
+        assert (increment_value(1), increment_value(1.5)) == (2, 2.5)
+        assert caplog.text.count("compiling for this processor") == expected_count
 
 
 def test_function_runs_if_its_cache_is_on_a_full_disk():

@@ -178,6 +178,9 @@ def serve_device(
     ] = None,
 ) -> None:
     """Run an enrolled camera: detect, offload and take part in rounds."""
+    from dpsplit.launcher.roles import configure_logging
+
+    configure_logging("device")  # the following imports compile the kernels, and log that
     job = camera.build_job(
         configuration_path, is_service=True, label_directory=label_directory, output_path=output_path
     )

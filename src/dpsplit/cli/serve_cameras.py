@@ -31,13 +31,14 @@ def serve_cameras(
     ] = None,
 ) -> None:
     """Run several enrolled cameras in shared processes. One camera's failure does not stop the others."""
+    from dpsplit.launcher.roles import configure_logging, run_until_terminated
+
+    configure_logging("cameras")  # the following imports compile the kernels, and log that
     from dpsplit.device.source.memory import protect_frames, share_one_heap
     from dpsplit.launcher.camera_service import run_cameras
-    from dpsplit.launcher.roles import configure_logging, run_until_terminated
 
     share_one_heap()
     cameras = load_cameras(path, configuration_path, edge_name)
-    configure_logging("cameras")
     protect_frames()
     run_until_terminated(run_cameras(cameras))
 

@@ -29,18 +29,26 @@ class _RecoveringCache(FunctionCache):
 
     def load_overload(self, sig: Any, target_context: Any) -> Any:
         try:
-            return super().load_overload(sig, target_context)
+            overload = super().load_overload(sig, target_context)
         except Exception as error:  # unpickling damaged data can raise any type
             _logger.warning("the compilation cache in %s is damaged, and is rebuilt: %r", self.cache_path, error)
             with contextlib.suppress(OSError):
                 self.flush()
             return None
+        if overload is None:
+            _log_compilation()
+        return overload
 
     def save_overload(self, sig: Any, data: Any) -> None:
         try:
             super().save_overload(sig, data)
         except Exception as error:  # it reads the index first
             _logger.warning("cannot write the compilation cache in %s: %r", self.cache_path, error)
+
+
+@functools.cache
+def _log_compilation() -> None:
+    _logger.info("compiling for this processor, which can take minutes; later starts use the cache")
 
 
 @functools.cache
