@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import socket
 import time
+from unittest import mock
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PublicKey
@@ -278,6 +279,7 @@ async def test_server_without_a_free_slot_defers_calls_and_opens_none(deployment
     monkeypatch.setattr(datagram_server, "MAX_RUNNING_COUNT", 1)
     monkeypatch.setattr(datagram_server, "MAX_UNDEFERRED_QUEUE_TIME_S", TIMEOUT_S)
     server = EchoServer(deployment)
+    monkeypatch.setattr(datagram_client, "_MIN_REPETITION_TIME_S", 2 * TIMEOUT_S)
     server.retry_schedule = RetrySchedule()
     server.is_running.clear()
     async with server.serve_requests():
@@ -292,14 +294,16 @@ async def test_server_without_a_free_slot_defers_calls_and_opens_none(deployment
     assert len(server.callers) == 2
 
 
-async def test_call_is_deferred_after_waiting_in_the_buffer(deployment, device, monkeypatch):
+async def test_call_that_has_waited_in_the_buffer_is_deferred_and_repeated(deployment, device, monkeypatch):
     monkeypatch.setattr(datagram_server, "MAX_UNDEFERRED_QUEUE_TIME_S", -TIMEOUT_S)
     server = EchoServer(deployment)
-    server.retry_schedule = RetrySchedule()
+    server.retry_schedule = mock.Mock(**{"reserve_delay_s.return_value": 0.01})
     async with server.serve_requests():
-        with pytest.raises(datagram_client.CallDeferredError):
-            await call_echo(device, server.endpoint)
-    assert not server.callers
+        call = asyncio.create_task(call_echo(device, server.endpoint))
+        await wait_until(lambda: server.retry_schedule.reserve_delay_s.call_count > 10)
+        assert not server.callers
+        monkeypatch.setattr(datagram_server, "MAX_UNDEFERRED_QUEUE_TIME_S", TIMEOUT_S)
+        assert await call == b"a"
 
 
 def test_deferral_above_the_limit_is_rejected():

@@ -37,12 +37,13 @@ _RETRANSMISSION_INTERVAL_S = 1.0
 # Each interval is shorter by up to this share, so that devices that start together do not repeat together.
 _RETRANSMISSION_JITTER = 0.25
 _MAX_REQUEST_LIFETIME_S = datagram_calls.MAX_REQUEST_LIFETIME_MS / 1000 / 2
+_MIN_REPETITION_TIME_S = 2.0  # a deferred request is repeated within its call if this much of the timeout remains
 _PROBE_COUNT = 4
 _PROBE_TIMEOUT_S = 1
 
 
 class CallDeferredError(UnavailableError):
-    """An overloaded server has not opened the request, and has scheduled its repetition in `delay_s`."""
+    """An overloaded server has not opened the request, and its `delay_s` is too long for the call's timeout."""
 
     def __init__(self, message: str, delay_s: float = 0.0) -> None:
         super().__init__(message)
@@ -107,7 +108,8 @@ class DatagramClient:
         method: Method[Any, Any],
         body: bytes,
     ) -> tuple[Identity, Result]:
-        for _ in range(_MAX_EXCHANGE_COUNT):
+        exchange_count = 0
+        while exchange_count < _MAX_EXCHANGE_COUNT:
             identity = server.identity
             call_key = server.call_key  # a concurrent call may replace both
             if identity is None or method is GET_CALL_KEY or self._find_refusal(identity, method):
@@ -123,7 +125,12 @@ class DatagramClient:
                     raise ConnectionAbortedError(f"the server's call key is invalid: {error}") from error
                 reply = await _exchange_datagrams(udp_socket, request, reply_key)
             if isinstance(reply, Deferral):
-                raise CallDeferredError(f"the {role} is overloaded, and has deferred a call", reply.delay_ms / 1000)
+                delay_s = reply.delay_ms / 1000
+                if time.monotonic() + delay_s + _MIN_REPETITION_TIME_S > deadline_s:
+                    raise CallDeferredError(f"the {role} is overloaded, and has deferred a call", delay_s)
+                await asyncio.sleep(delay_s)
+                continue
+            exchange_count += 1
             key_created_at_s = time.monotonic() - reply.age_ms / 1000
             if isinstance(reply, SignedKey):
                 new_identity = _verify_server(reply, role, self._credentials.authority_pem)
