@@ -47,7 +47,7 @@ TOTALS_DTYPE = build_dtype(
     unreported_duration_s=np.float64,
     is_liveness_due=np.bool_,
 )
-# Most fields are those of exchange.StreamSummary and StreamLiveness.
+# Most fields are those of exchange.STREAM_SUMMARY_DTYPE and StreamLiveness.
 SUMMARY_DTYPE = build_dtype(
     session_id=np.int64,
     minute=np.int64,
@@ -67,7 +67,6 @@ SUMMARY_DTYPE = build_dtype(
     has_liveness=np.bool_,
     is_closed=np.bool_,
 )
-OCCUPANCY_DTYPE = build_dtype(zone_index=np.int64, class_index=np.int64, total_count=np.int64, max_count=np.int64)
 # The session, its number of gaps so far, and the last fields of exchange.Crossing.
 CROSSING_DTYPE = build_dtype(
     session_id=np.int64,
