@@ -49,6 +49,8 @@ An edge with 100 ms more delay took 11.6 s to lose 95% of its cameras, and the m
 | `slow_network`, 48 cameras: half, 95% and all have left after | 6.3 s, and not within 40 s | 6.3, 8.4 and 11.6 s |
 | `half_late` and `fifth_late`, 60 cameras: sessions per camera and minute | | 0 and 0.017 |
 
+With real processes, 600 cameras on four edges and 100 ms more delay to the largest, the fleet had 91.9, 97.4, 99.9 and 100% on time in the seventh to the tenth second (one run, in which the simulator skipped no frame).
+
 ## Bug 1210 stays open
 
 Finding the only working edge of 96 within 10 s needs 12 probes a second from each camera. That is no more than its releases, but the first edge to return after an outage of 400,000 cameras would get 50,000 probes a second, and each simulated probe costs a task and a socket. A hint from the accountants would add 80,000 calls a second to the servers that already limit a cold start.

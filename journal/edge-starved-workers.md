@@ -19,6 +19,15 @@
 
 The highest rate that we saw a worker serve in one second at 30% was 12,600 frames/s. The mean is 75 to 88% of that. We did not measure the lower rate that it can hold, so **90% of the capacity is not shown.**
 
+`benchmarks/edge_overload.py --cpu-fraction 0.2` on a shared Xeon, at the final commit, does not settle it either. Each cell is one run. The first series ran beside a simulation on the same cores, and the marked runs collapsed. Their worker may have had less than its share, but we did not record that. 9,000 and 15,000 ran afterwards.
+
+| Offered frames/s | 6,000 | 8,000 | 9,000 | 10,000 | 12,000* | 14,000* | 15,000 | 17,000* |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| On time | 6,000 | 7,607 | 7,934 | 9,605 | 6,294 | 3,887 | 10,199; 10,162 | 1,972 |
+| Neither a timely answer nor a refusal | 0 | 0.01% | 2.1% | 0.06% | 1.6% | 15% | 0.45; 0.94% | 52% |
+
+**So a worker can still collapse** once refusals take most of its time.
+
 `hot_district` at 30% had 56 to 68, 63 to 74, 88 to 95, 98.9 to 99.9 and 99.3 to 100% of the fleet's frames on time in its first five seconds. So it is at 99% after 3 s in five of the six runs. The edge kept 3,900 to 6,500 frames/s, which is about half of its capacity.
 
 ## The onset
