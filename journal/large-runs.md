@@ -130,6 +130,6 @@ The fleet never had 98%, so no recovery reached that goal. These are the times u
 1. **The hosts.** The hypervisor withheld 13% on average, and half of some machines. The frames' CPU time is not the limit: 39 to 46% of the edges' cores were idle.
 2. **A restart of 400,000 cameras took over 80 s,** against a goal of 60: 49% were on time when the run ended. We had given the 16 accountants only 16 virtual cores, on two hosts that also ran their tunnels. One lost 40% of its cores, and the other was 95% busy. About 250,000 cameras got a session in 83 s, which is 3,000 a second, where [eight quiet cores](large-control-plane.md) open 10,300. One host's cameras logged seven timeouts each. We had no profile of that minute, so we do not know how much went to calls whose callers had left.
 3. **A store whose three members all stop** needs 27 s at 120,000 accounts and 65 s at 400,000, since it opens etcd four times to compare disks. No camera can start meanwhile.
-4. **An edge's control process is one thread,** and takes about 115 microseconds per camera and second at any frame rate. That is 0.57 cores for 5,000 cameras, so an edge ends at about 7,000, however many workers it has. [Half of that was per peer](edge-control-process.md), and the process has since become 40% cheaper.
+4. **An edge's control process is one thread,** and takes about 115 microseconds per camera and second at any frame rate. That is 0.57 cores for 5,000 cameras, so an edge ends at about 7,000, however many workers it has.
 5. **Every feed service talks to every edge.** With 80 edges, the feed took twice as much per frame for 120,000 cameras as for 40,000. One call per edge and feed host is not built.
 6. **62 enrolments at once overloaded the store,** and 45 of them failed; repeating them succeeded. The simulator now lets twelve hosts enrol at a time, which no large run has used yet.
