@@ -41,9 +41,11 @@ _TIMESPEC_STRUCT = struct.Struct("@ll")
 _MAX_CLOSE_TIME_S = 0.05
 _HOLD_TIMEOUT_S = 1.0
 _LOSS_INTERVAL, _LOSS_COUNT = 100, 3  # in releases
-# The link is cut twice, from each of these sequences on. With two segments, a device's uploads need never pause.
-_OUTAGE_SEQUENCES = (45, 240)
+# The link is cut again and again. While another segment waits, a device's uploads do not pause.
+_FIRST_OUTAGE_SEQUENCE = 45
+_OUTAGE_INTERVAL = 240  # in releases
 _OUTAGE_DURATION_S = 4.0
+_UPLOADS_PER_SEGMENT = 25
 _MAX_PERMIT_LEAD_S = 0.045  # before the next release; a live camera detects its frame in that time
 
 
@@ -91,8 +93,8 @@ class TimingServer:
     Other replies arrive just before the next release is due. A few are lost, so that the device retries and hedges.
     A reply has no boxes, since each would add the same work for both images.
 
-    With `cuts_link`, it answers no datagram for some seconds, and then confirms no segment, so that the device uploads
-    them again and again. Each permit arrives while a frame is detected.
+    With `cuts_link`, it answers no datagram for some seconds, and then confirms a segment only after the device has
+    uploaded it many times. Each permit arrives while a frame is detected.
     """
 
     def __init__(
@@ -116,9 +118,8 @@ class TimingServer:
         self.observations: dict[int, Observation] = {}  # by sequence
         self.upload_count = self.hedge_count = 0
         self._cuts_link = cuts_link
-        self._outage_sequences = list(_OUTAGE_SEQUENCES) if cuts_link else []
+        self._outage_sequence = _FIRST_OUTAGE_SEQUENCE if cuts_link else math.inf
         self._outage_ends_at_s = -math.inf
-        self._run_ids = itertools.count()  # each response names another run, which has stored nothing
         self._latest_observation: Observation | None = None
         self._permit: tuple[Observation, float] | None = None  # the release before it, and its time
         self.replayed_releases: dict[int, ReplayedRelease] = {}  # by sequence
@@ -190,7 +191,8 @@ class TimingServer:
         due_at_s = self._latest_observation.arrived_at_s - random.uniform(0, _MAX_PERMIT_LEAD_S)
         await asyncio.sleep((due_at_s - time.time()) % period_s)
         self._permit = self._latest_observation, time.perf_counter()
-        return replay_messages.PermitResponse(replay_messages.ReportPosition(next(self._run_ids), 0), time.monotonic())
+        run_id = self.segment_count if self.segment_count % _UPLOADS_PER_SEGMENT == 0 else 0  # 0 is another run
+        return replay_messages.PermitResponse(replay_messages.ReportPosition(run_id, 1), time.monotonic())
 
     async def _record_segment(
         self, caller: Identity, request: replay_messages.ReplayRequest
@@ -205,7 +207,7 @@ class TimingServer:
                 int(record["size_bytes"]),
                 bool(record["is_sent"]),
             )
-        return replay_messages.ReportPosition(next(self._run_ids), 1)
+        return replay_messages.ReportPosition(self.segment_count, 1)
 
     def _record_upload(self, size_bytes: int) -> None:
         if self._permit is not None:
@@ -264,8 +266,8 @@ class TimingServer:
         is_timed = header.kind == datagrams.Kind.RELEASE
         is_timed &= datagrams.ENVELOPE_STRUCT.unpack_from(datagram)[1] in self._timed_session_ids
         self.hedge_count += is_timed and not header.session_epoch
-        if is_timed and self._outage_sequences and header.sequence >= self._outage_sequences[0]:
-            del self._outage_sequences[0]
+        if is_timed and header.sequence >= self._outage_sequence:
+            self._outage_sequence += _OUTAGE_INTERVAL
             self._outage_ends_at_s = time.monotonic() + _OUTAGE_DURATION_S
         if not is_timed:
             send_reply()
