@@ -196,17 +196,6 @@ def test_wait_shrinks_when_the_round_trip_grows():
     assert waits_s[190] > 0.09 and waits_s[208] < 0.02
 
 
-@pytest.mark.parametrize(("slow_frame_interval", "expected_wait_s"), [(75, 0.028), (20, 0.041)])
-def test_wait_covers_slow_frames_unless_it_loses_more_replies(slow_frame_interval, expected_wait_s):
-    """One reply in 25 leaves a wait of 28 ms."""
-    timing = LiveTiming()
-    for index in range(300):
-        timing.observe_responses([0.09 if index % 25 else REPLY_TIMEOUT_S - 0.028])
-        delay_s = 0.015 if index % slow_frame_interval else 0.04
-        wait_s = timing.observe_frame(SlotAssignment(Slot(index, 0), (), 0), delay_s).wait_s
-    assert wait_s == pytest.approx(expected_wait_s)
-
-
 @pytest.mark.parametrize("delays_s", [(2 / 15, 1 / 15, 0), (4 / 15, 3 / 15, 2 / 15, 1 / 15, 0)], ids=["3", "5"])
 def test_frames_in_bursts_are_released_and_reported(delays_s):
     run = LiveRun(np.arange(900) / 15, np.resize(delays_s, 900), work_s=0.001)

@@ -25,7 +25,6 @@ _PR_SET_PDEATHSIG = 1
 STOP_SIGNALS = {signal.SIGINT, signal.SIGTERM}
 _LENGTH_STRUCT = struct.Struct("<I")
 _BUFFER_BYTES = 2**20
-_LOST_CHILD_MESSAGE = "a child process ended without a result"
 
 
 class ChildLostError(DpsplitError):
@@ -44,47 +43,6 @@ def pack_message(message: object) -> bytes:
     return _LENGTH_STRUCT.pack(len(content)) + content
 
 
-def _take_messages(buffer: bytearray) -> Iterator[Any]:
-    """Remove each complete message from `buffer`, and yield it."""
-    start = _LENGTH_STRUCT.size
-    while len(buffer) >= start:
-        end = start + _LENGTH_STRUCT.unpack_from(buffer)[0]
-        if len(buffer) < end:
-            return
-        message = pickle.loads(buffer[start:end])
-        del buffer[:end]
-        yield message
-
-
-class _MessageForwarder(asyncio.Protocol):
-    def __init__(self, on_message: Callable[[Any], None]) -> None:
-        self._on_message = on_message
-        self._buffer = bytearray()
-        self.end = asyncio.get_running_loop().create_future()
-
-    def data_received(self, data: bytes) -> None:
-        self._buffer += data
-        try:
-            for message in _take_messages(self._buffer):
-                if self.end.done():
-                    return
-                if not isinstance(message, _Exit):
-                    self._on_message(message)
-                elif message.error is None:
-                    self.end.set_result(None)
-                else:
-                    raise message.error
-        except Exception as error:
-            self._set_error(error)
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        self._set_error(ChildLostError(_LOST_CHILD_MESSAGE))
-
-    def _set_error(self, error: Exception) -> None:
-        if not self.end.done():
-            self.end.set_exception(error)
-
-
 class ParentConnection:
     """A child's end of the socket pair."""
 
@@ -100,8 +58,14 @@ class ParentConnection:
 
     def read_messages(self, *, is_blocking: bool = True) -> Iterator[Any]:
         """Yield messages until the parent closes its end or, unless `is_blocking`, until none is complete."""
+        start = _LENGTH_STRUCT.size
         while True:
-            yield from _take_messages(self._buffer)
+            end = start + _LENGTH_STRUCT.unpack_from(self._buffer)[0] if len(self._buffer) >= start else start
+            if len(self._buffer) >= end:
+                message = pickle.loads(self._buffer[start:end])
+                del self._buffer[:end]
+                yield message
+                continue
             try:
                 content = self.socket.recv(2**16, 0 if is_blocking else socket.MSG_DONTWAIT)
             except BlockingIOError:
@@ -137,22 +101,13 @@ class ChildProcess:
                 (size_bytes,) = _LENGTH_STRUCT.unpack(await self._reader.readexactly(_LENGTH_STRUCT.size))
                 message = pickle.loads(await self._reader.readexactly(size_bytes))
             except (EOFError, ConnectionError):
-                raise ChildLostError(_LOST_CHILD_MESSAGE) from None
+                raise ChildLostError("a child process ended without a result") from None
             if isinstance(message, _Exit):
                 if message.error is not None:
                     raise message.error
                 self._result = message.result
                 return
             yield message
-
-    def forward_messages(self, on_message: Callable[[Any], None]) -> asyncio.Future[None]:
-        """Call this in place of `read_messages`, before the first `await`. The future ends as that method would.
-
-        `on_message` runs in the socket's callback, which saves each message an iteration of the event loop.
-        """
-        forwarder = _MessageForwarder(on_message)
-        self._writer.transport.set_protocol(forwarder)
-        return forwarder.end
 
     def close_input(self) -> None:
         if not self._writer.is_closing():

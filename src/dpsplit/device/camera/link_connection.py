@@ -20,11 +20,6 @@ _LINK_TIMEOUT_S = 60
 _logger = logging.getLogger(__name__)
 
 
-async def _raise_at_end(link_end: asyncio.Future[None]) -> None:
-    await link_end
-    raise DpsplitError("the device's link process has ended")
-
-
 class LinkConnection:
     """Each message is a pair of a camera's number and its content."""
 
@@ -34,10 +29,7 @@ class LinkConnection:
         self._numbers = itertools.count()
         self._message_at_s = 0.0
         # A cancellation does not reach these tasks, so that the cameras can still close their runs.
-        self.tasks = [
-            asyncio.create_task(_raise_at_end(child.forward_messages(self._handle_message))),
-            asyncio.create_task(self._watch_link()),
-        ]
+        self.tasks = [asyncio.create_task(self._read_messages()), asyncio.create_task(self._watch_link())]
 
     @contextlib.contextmanager
     def open_camera(
@@ -60,13 +52,15 @@ class LinkConnection:
         finally:
             waiter.cancel()
 
-    def _handle_message(self, pair: tuple[int, object]) -> None:
-        number, message = pair
-        self._message_at_s = time.monotonic()
-        if type(message) is logging.LogRecord:
-            logging.getLogger(message.name).handle(message)
-        elif number in self._handlers:
-            self._handlers[number](message)
+    async def _read_messages(self) -> None:
+        """Raise DpsplitError when the link ends."""
+        async for number, message in self._child.read_messages():
+            self._message_at_s = time.monotonic()
+            if type(message) is logging.LogRecord:
+                logging.getLogger(message.name).handle(message)
+            elif number in self._handlers:
+                self._handlers[number](message)
+        raise DpsplitError("the device's link process has ended")
 
     async def _watch_link(self) -> None:
         """Count intervals, not time, so that a pause of both processes is not taken for a hang of the link."""

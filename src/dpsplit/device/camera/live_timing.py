@@ -12,7 +12,6 @@ from collections.abc import Iterable
 
 from dpsplit.device.camera.results import HANDOVER_TIMEOUT_S
 from dpsplit.device.link.offload_queue import REPLY_TIMEOUT_S
-from dpsplit.device.link.slot_schedules import WAIT_STEP_FACTOR
 from dpsplit.device.link_messages import PlanSlots, SlotTiming
 from dpsplit.device.source.video_schedule import SlotAssignment
 
@@ -25,8 +24,7 @@ _REPLY_MARGIN_S = 0.004  # covers the link's steps of the wait
 # From a reply to its written result. The other cameras of a core can get their replies at the same time.
 _RESULT_TIME_S = 0.0015
 _RESPONSE_WINDOW_COUNT = 60
-_RESPONSE_FRACTION = 0.95  # of the recent replies, which the wait leaves time for at least
-_MISS_WEIGHT = 2  # in late replies; a missed slot is missing from the counts too
+_RESPONSE_FRACTION = 0.95  # of the recent replies, which the wait leaves time for
 # Behind a short round trip, the wait grows by half of the time that exceeds the first value, up to the second.
 MIN_SPARE_S = 0.04
 _MAX_EXTRA_WAIT_S = 0.025
@@ -39,7 +37,6 @@ _RECENT_COUNT = 30
 _OVERLOADED_LATE_FACTOR = 2
 _MIN_SLOW_COUNT = 60  # successive frames, after which a camera is reported as late
 _UPDATE_INTERVAL_COUNT = 4
-_MAX_LIMIT_COUNT = 30  # shorter waits that an update compares
 
 
 def round_anchor_s(time_s: float) -> float:
@@ -47,32 +44,16 @@ def round_anchor_s(time_s: float) -> float:
     return math.ceil(time_s / _ANCHOR_STEP_S) * _ANCHOR_STEP_S
 
 
-def _find_slow_time_s(times_s: list[float]) -> float:
-    """Return the time that `_RESPONSE_FRACTION` of the latest `times_s` do not exceed."""
-    sorted_times_s = sorted(times_s[-_RESPONSE_WINDOW_COUNT:])
+def _find_slow_time_s(times_s: collections.deque[float]) -> float:
+    """Return the time that `_RESPONSE_FRACTION` of `times_s` do not exceed."""
+    sorted_times_s = sorted(times_s)
     return sorted_times_s[int(_RESPONSE_FRACTION * len(sorted_times_s))]
-
-
-def _find_best_limit_s(max_wait_s: float, delays_s: list[float], reply_limits_s: list[float]) -> float:
-    """Return the longest wait up to `max_wait_s` with the fewest missed slots and late replies.
-
-    Both lists are sorted. `reply_limits_s` has the longest wait with which each reply would have been on time. The
-    link may stay one step below the limit.
-    """
-
-    def count_losses(wait_s: float) -> int:
-        missed_count = len(delays_s) - bisect.bisect(delays_s, wait_s / WAIT_STEP_FACTOR)
-        return _MISS_WEIGHT * missed_count + bisect.bisect_left(reply_limits_s, wait_s)
-
-    limits_s = reply_limits_s[: bisect.bisect_left(reply_limits_s, max_wait_s)]
-    return min([max_wait_s, *reversed(limits_s[-_MAX_LIMIT_COUNT:])], key=count_losses)
 
 
 class LiveTiming:
     """Chooses the wait from a frame's capture to the time at which the link reads its cells.
 
-    The wait covers nearly all frames whose replies can be on time, unless that makes more replies late than it saves
-    slots. A rare later frame loses only its own slot.
+    The wait covers nearly all frames whose replies can be on time. A rare later frame loses only its own slot.
 
     If many frames are later, the wait covers them too, since they would otherwise be missing from the counts.
     """
@@ -83,10 +64,9 @@ class LiveTiming:
         self._frame_count = 0
         self._planned_number = -1
         self._connection_number: int | None = None  # of the latest anchor
-        self._response_times_s: collections.deque[float] = collections.deque([0], _WINDOW_COUNT)
+        self._response_times_s: collections.deque[float] = collections.deque([0], _RESPONSE_WINDOW_COUNT)
         self._output_times_s: collections.deque[float] = collections.deque([0], _RESPONSE_WINDOW_COUNT)
         self.max_wait_s = REPLY_TIMEOUT_S  # with a longer wait, over a twentieth of the replies would be late
-        self._limit_s = REPLY_TIMEOUT_S  # with a longer wait, more frames would be lost
         self._wait_s = 0.0
         self.is_late = False  # the wait is too long for the deadline
         self.is_overloaded = False  # the owner sets it
@@ -100,7 +80,7 @@ class LiveTiming:
     @property
     def reply_time_s(self) -> float:
         """From a capture until nearly all replies have come, or 0 if they cannot be on time."""
-        spare_s = max(self._limit_s - self._wait_s - _REPLY_MARGIN_S, 0)
+        spare_s = max(self.max_wait_s - self._wait_s - _REPLY_MARGIN_S, 0)
         return 0 if self.is_late else REPLY_TIMEOUT_S - spare_s
 
     def build_plan(self, assignment: SlotAssignment) -> PlanSlots | None:
@@ -131,7 +111,7 @@ class LiveTiming:
         self._update_wait(ready_at_s - captured_at_s)
         self._slow_count = self._slow_count + 1 if self.is_late and self._wait_s > REPLY_TIMEOUT_S / 2 else 0
         return SlotTiming(
-            captured_at_s, assignment.slot.time_s, self._wait_s, math.inf if self.is_late else self._limit_s
+            captured_at_s, assignment.slot.time_s, self._wait_s, math.inf if self.is_late else self.max_wait_s
         )
 
     def _update_wait(self, delay_s: float) -> None:
@@ -141,10 +121,8 @@ class LiveTiming:
             self._delays_s = collections.deque(list(self._delays_s)[_COLD_FRAME_COUNT:], _WINDOW_COUNT)
         if self._frame_count % _UPDATE_INTERVAL_COUNT != 1 and delay_s + _MARGIN_S <= self._wait_s:
             return
-        timeout_s = min(REPLY_TIMEOUT_S, HANDOVER_TIMEOUT_S - _find_slow_time_s(list(self._output_times_s)))
-        timeout_s -= self._result_wait_s
-        response_times_s = list(self._response_times_s)
-        max_wait_s = timeout_s - _find_slow_time_s(response_times_s)
+        timeout_s = min(REPLY_TIMEOUT_S, HANDOVER_TIMEOUT_S - _find_slow_time_s(self._output_times_s))
+        max_wait_s = timeout_s - _find_slow_time_s(self._response_times_s) - self._result_wait_s
         self.max_wait_s = max_wait_s
         delays_s = list(self._delays_s)
         recent_delays_s = delays_s[-_RECENT_COUNT:]
@@ -161,8 +139,5 @@ class LiveTiming:
             if statistics.median(recent_delays_s) > max_wait_s:  # few results can be on time, so the counts come first
                 self._wait_s += _MAX_EXTRA_WAIT_S
             return
-        reply_limits_s = sorted([timeout_s - each_s for each_s in response_times_s])
-        self._limit_s = _find_best_limit_s(max_wait_s, timely_delays_s, reply_limits_s)
-        wait_s = timely_delays_s[-_UNCOVERED_COUNT - 1 :][0] + _MARGIN_S
-        wait_s += min(max(max_wait_s - wait_s - MIN_SPARE_S, 0) / 2, _MAX_EXTRA_WAIT_S)
-        self._wait_s = min(wait_s, self._limit_s)
+        wait_s = min(timely_delays_s[-_UNCOVERED_COUNT - 1 :][0] + _MARGIN_S, max_wait_s)
+        self._wait_s = wait_s + min(max(max_wait_s - wait_s - MIN_SPARE_S, 0) / 2, _MAX_EXTRA_WAIT_S)

@@ -27,8 +27,6 @@ _OUTPUT_TIME_S = 0.002  # from the expiry of a frame's timer to its result
 _TIMER_DELAY_FACTOR = 1.5
 _MAX_ADVANCE_S = 0.012
 _ADVANCE_HALF_LIFE_S = 60.0
-# One reply in this many leaves its timer running, to measure that delay. It divides no usual keyframe interval.
-_TIMER_SAMPLE_INTERVAL = 7
 _MAX_UNMATCHED_COUNT = 4096  # slots whose frames have not come yet
 _SINGLE_SLOT_REASONS = (Reason.RATE_LIMITED, Reason.EDGE_OVERLOADED, Reason.REPEATED_FRAME, Reason.DEVICE_OVERLOADED)
 
@@ -133,22 +131,16 @@ class ResultQueue:
             if pending.slot and pending.slot.outcome.frame_index == outcome.frame_index:
                 pending.outcome = pending.outcome or outcome
                 self._deliver_results()
-                if outcome.reply is not None and outcome.frame_index % _TIMER_SAMPLE_INTERVAL:
-                    self._cancel_timer()
-                    self._set_timer()
                 return
 
-    def _cancel_timer(self) -> None:
-        if self._timer is not None:
-            self._timer.cancel()
-        self._timer_s = math.inf
-
     def _set_timer(self) -> None:
+        """The timer is not cancelled when its frame gets a reply, since each expiry measures the board's delays."""
         if not (self._has_timer and self._pending):
             return
         timer_s = min(pending.captured_at_s for pending in self._pending) + self.timeout_s
         if timer_s < self._timer_s:
-            self._cancel_timer()
+            if self._timer is not None:
+                self._timer.cancel()
             self._timer_s = max(timer_s, self._get_time_s())
             self._timer = self._call_at(self._timer_s, self._expire_frames)
 

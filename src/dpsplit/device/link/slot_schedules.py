@@ -34,8 +34,7 @@ MAX_WAIT_S = 1.0
 
 # The first statuses move the predicted captures (see `_list_shifts_s`), and the following ones multiply the wait.
 _SHIFT_COUNT = 6
-WAIT_STEP_FACTOR = 1.12
-_WAIT_FACTORS = (WAIT_STEP_FACTOR, 1 / WAIT_STEP_FACTOR, 1.6, 1 / 1.6)
+_WAIT_FACTORS = (1.12, 1 / 1.12, 1.6, 1 / 1.6)
 _MAX_CAPTURE_ERROR_S = 0.002  # a smaller error causes no request
 _MIN_SPARE_WAIT_S = 0.001  # that remains after a request for a shorter wait
 _SMALL_SHIFT_S = 0.002
