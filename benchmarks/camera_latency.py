@@ -20,6 +20,7 @@ import asyncio
 import bisect
 import collections
 import contextlib
+import gc
 import json
 import os
 import re
@@ -287,6 +288,7 @@ def main():
     cores = sorted(os.sched_getaffinity(0))
     arguments.device_cores = ",".join(map(str, cores[-arguments.core_count :]))
     os.sched_setaffinity(0, cores[: -arguments.core_count] or cores)
+    gc.disable()  # a collection of the results would stall the relays
     run_measurement(arguments, clip_paths)
 
 
