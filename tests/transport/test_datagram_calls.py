@@ -306,6 +306,19 @@ async def test_call_that_has_waited_in_the_buffer_is_deferred_and_repeated(deplo
         assert await call == b"a"
 
 
+async def test_deferrals_without_a_delay_do_not_make_a_device_spin(deployment, device, monkeypatch):
+    monkeypatch.setattr(datagram_server, "MAX_UNDEFERRED_QUEUE_TIME_S", -TIMEOUT_S)
+    server = EchoServer(deployment)
+    server.retry_schedule = mock.Mock(**{"reserve_delay_s.return_value": 0})
+    async with server.serve_requests():
+        started_at_s = time.monotonic()
+        call = asyncio.create_task(call_echo(device, server.endpoint))
+        await wait_until(lambda: server.retry_schedule.reserve_delay_s.call_count > 3)
+        assert server.retry_schedule.reserve_delay_s.call_count <= 2 + 5 * (time.monotonic() - started_at_s)
+        monkeypatch.setattr(datagram_server, "MAX_UNDEFERRED_QUEUE_TIME_S", TIMEOUT_S)
+        assert await call == b"a"
+
+
 def test_deferral_above_the_limit_is_rejected():
     with pytest.raises(InvalidInputError):
         datagram_calls.open_reply(b"", datagram_calls.build_deferral(bytes(32), datagram_calls.MAX_DEFERRAL_MS + 1))

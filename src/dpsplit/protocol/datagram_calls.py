@@ -45,6 +45,7 @@ from dpsplit.protocol.messages import Digest, Name
 CALL_KEY_LIFETIME_S = 3600
 # A server refuses a request after its deadline, and one whose deadline is further ahead than this.
 MAX_REQUEST_LIFETIME_MS = 30_000
+MIN_DEFERRAL_MS = 200  # a device waits at least this long, since each repetition costs it a signature
 MAX_DEFERRAL_MS = 15_000
 MAX_ERROR_BYTES = 1000
 # What the functions that open a datagram raise if it is malformed or not authentic.

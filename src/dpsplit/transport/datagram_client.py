@@ -125,7 +125,7 @@ class DatagramClient:
                     raise ConnectionAbortedError(f"the server's call key is invalid: {error}") from error
                 reply = await _exchange_datagrams(udp_socket, request, reply_key)
             if isinstance(reply, Deferral):
-                delay_s = reply.delay_ms / 1000
+                delay_s = max(reply.delay_ms, datagram_calls.MIN_DEFERRAL_MS) / 1000
                 if time.monotonic() + delay_s + _MIN_REPETITION_TIME_S > deadline_s:
                     raise CallDeferredError(f"the {role} is overloaded, and has deferred a call", delay_s)
                 await asyncio.sleep(delay_s)

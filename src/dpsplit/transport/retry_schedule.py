@@ -7,11 +7,11 @@ requests a second, and its last device calls as soon as the others are served. S
 import math
 import random
 
-from dpsplit.protocol.datagram_calls import MAX_DEFERRAL_MS
+from dpsplit.protocol.datagram_calls import MAX_DEFERRAL_MS, MIN_DEFERRAL_MS
 
 # Three quarters of what an accountant serves on a whole core. A slower one defers the surplus again.
 RETRY_RATE_PER_S = 1500.0
-_MIN_DELAY_S = 0.2
+_MIN_DELAY_S = MIN_DEFERRAL_MS / 1000
 _MAX_DELAY_S = MAX_DEFERRAL_MS / 1000
 
 
