@@ -191,6 +191,7 @@ A **superseded** file describes a mechanism or a figure that no longer exists. O
 | [The history and its checker](history-checker.md) | Current |
 | [Injecting faults without root](fault-injection.md) | Current |
 | [The whole state machine in compiled code](compiled-state-machine.md) | Current |
+| [A simulated frame's cost, and a stalled host](simulated-frame-cost.md) | Current |
 | [The fork server](fork-server.md) | Current |
 | [Gradients in a simulated fleet](simulated-training.md) | Current |
 | [A fleet that is too large for its machine](simulator-overload.md) | Current |

@@ -31,6 +31,20 @@ coordinator signed whatever it found in the store. An import with permuted head 
   four. The geometric mean of six short appearances per scenario gave 0.67 to 0.74 (faces) and 0.24 to 0.29 (plates) over seven
   harmless changes, against limits of 0.96 and 0.44. It reacts less to a leak in few appearances: that is the price.
 
+## Honest versions that were refused
+
+One of three runs of `three_failures.toml` had a refusal, whose reason was not kept. Earlier honest versions had [come close to one limit](compiled-state-machine.md#three_failurestoml), that of the small network's faces. We added the noise of one to four rounds to the packaged coefficients, ten times, and measured each appearance.
+
+| Appearances per scenario | The reference, and the limit | The ten versions | From their mean to the limit, in deviations |
+| --- | --- | --- | --- |
+| 6 | 0.59, 0.83 | 0.62 to 0.78 | 3.0 |
+| **12** | 0.59, 0.82 | 0.55 to 0.71 | 4.7 |
+| 18 | 0.59, 0.83 | 0.54 to 0.71 | 4.9 |
+
+One of the 18 faces had 0.2 for the reference and 1.6 to 4.0 for every version, which alone raised each mean by a sixth. The large network's faces had a margin of 6 deviations. So the small network now gets 12 appearances, under the same limit. That adds about 7 s of CPU time to an approver's start, by the time of one appearance, and 1 to 2 s to a version.
+
+A second measurement after each failure would only have made the check more lenient. Twice the appearances for both networks would have added about 5 s to each approval, of the demo's 20.
+
 ## Limits
 
 The default norm of 250 is about twice what 32 rounds of 1,500 devices moved (115 to 146, `federated_gain.py`). It bounds how far an

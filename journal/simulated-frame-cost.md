@@ -1,0 +1,52 @@
+# A simulated frame's cost, and a stalled host
+
+## Problem
+
+A precomputed device's frame had risen [from 33 to 48 microseconds](time-table-4.md#the-code-or-the-hosts), and took 83 to 105 in [the large runs](large-runs.md#the-large-runs), where starved hosts of cameras held most late frames. We profiled in place of bisecting, since the state machine's objects per frame were a known price of [compiling it whole](compiled-state-machine.md).
+
+`perf` on three processes of 400 devices at 15 frames/s, on a loaded Xeon, with a symbol map for the compiled code:
+
+| Part | Share of 48 microseconds |
+| --- | --- |
+| Compiled code. The canary filter had 2.9 points, the sort 2.3, and Numba's reference counts 1.8. | 30% |
+| The interpreter's library. `PyList_Append`, which kept each local's object alive, had 2.9. | 30% |
+| The kernel, with about 4 points for `getrandom` | 17% |
+| OpenSSL, `cryptography` and the C library | 18% |
+
+Functions of a few instructions, such as `_find_release`, had 1% each. That is the mark of cache misses. The limit is [still about 12 microseconds](compiled-links.md#the-limit).
+
+## Each change
+
+The shared machine's speed varied by half between runs. So we compared variants within one run: by process for the pages, and in alternate half-seconds for the prefetch. A run with two equal variants differed by 0.1 to 0.6 microseconds. The shares are of `perf`'s samples before and after, and the total fell meanwhile.
+
+| Change | Gain by itself |
+| --- | --- |
+| The next event's device is prefetched from a table of its cache lines, and so are cipher contexts | A batch takes 23.6 to 28.7 microseconds per frame, against 30.6 to 35.5, in three processes |
+| Huge pages, by `MADV_COLLAPSE` | 26.0 against 29.7, and 26.5 against 28.5 in another run. That was for all 300 MB of a process, which took 0.35 s. Only the pages in the table are collapsed now, which we did not time alone. |
+| Reference counts, `append`, `pop` and `remove` are inline | `PyList_Append`, `Py_IncRef` and `list_ass_slice` had 4.2%, and left the profile. Some of their misses moved to the next reader. |
+| Random bytes come from OpenSSL in blocks of 16 KiB | The kernel's ChaCha had about 4%, and left the profile. |
+| The canary filter compares 16 positions at once | 2.9% to 1.0% |
+| The sort's ranks stay in vector registers | 2.3% to 1.4% |
+| Payloads and requests are written into their `bytes`; two buffers are reused | Numba's reference counts: 1.8% to 0.7% |
+| No poll for a suspension; garbage is collected every 0.5 s, and blocks are counted every 10 s | They had 5 microseconds per frame at 5 frames/s. Not timed afterwards. |
+| One poll of a partition per process, and a repeated reason is counted in compiled code | The polls of up to eight probes per camera had about a third of the samples during a partition. Not timed afterwards. |
+
+**A wrong conclusion.** [An earlier prefetch](compiled-state-machine.md#each-change-by-itself) had gained nothing. It fetched the present event's device, in a loop of one process that nothing evicted. A real process shares its core, and only a fetch one event ahead overlaps any work.
+
+## A stall
+
+A request may leave about 112 ms late and still be answered on time, since its lag replaces its round trip. The runner skipped slots from 65 ms on, a limit from the time when retransmissions were interpreted. The first late batch now gets the whole 112 ms, and only a process that keeps lagging gets the lower limit. The lag still counts in each frame's latency.
+
+1,200 devices at 15 frames/s, behind 30 to 50 ms, on 32 AMD EPYC virtual cores. All their processes were stopped 12 times for 100 ms, which covers 21,600 frames. One run each:
+
+| | 9908dcd4 | 1e6f5215 and later |
+| --- | --- | --- |
+| Frames skipped; timed out | 8,481; 1 | 11; 599 |
+| A device's microseconds per frame, with steady grants | 50.7 | 28.7 |
+| The edges' p99, in ms | 12.5, 7.5 | 18.5, 11.5 |
+
+The price is the burst, which raises the edges' p99. A signal does not delay the kernel's times of arrival, as a stalled virtual machine does for the replies that are in flight.
+
+Real slow hosts have no such stalls: they lose 30 to 60% of their cores in slices of a few milliseconds. At 40,000 cameras, full devices took 82 of those hosts' 116 busy cores, and a profile put over 90% of that in the product's own code. So a full device on a crowded host now counts its wait for a core as its board's busy time, and skips the network as a slow board does. We have no measurement of that change alone.
+
+A failed host used to leave host 0 waiting in silence. Its error, a crash of one of its processes, or 15 s without its heartbeat now appears in host 0's log.
