@@ -169,6 +169,7 @@ A **superseded** file describes a mechanism or a figure that no longer exists. O
 | [Who enforces the store's key prefixes](store-access.md) | Current |
 | [A store put back from a copy](store-rollback.md) | Current |
 | [What a restore must assume](restore.md) | Current |
+| [A restart of the store, and of 400,000 cameras](fleet-restart.md) | Current |
 | [Restarting etcd without editing its log](unmodified-etcd.md) | Current |
 | [Mixed etcd versions, a full database, and an unreadable disk](etcd-upgrades-and-space.md) | Current |
 | [Rotating 40,000 credential directories](rotation-speed.md) | Current |

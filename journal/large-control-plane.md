@@ -76,6 +76,8 @@ An import of 500 or more cameras scanned every account, from a snapshot that etc
 
 ## What stands in the way
 
+[A later entry](fleet-restart.md) shortens the first two.
+
 - **The store's own restart.** After all three members were killed at the peak of a start, the accountants were healthy after 65 s. etcd opens the 1.9 GB four times in a row, at 7 to 9 s each: to read each disk's position, to compare two disks, to serve, and on the joining member. The comparison takes 15 s more. Keeping the first copy running for the comparison would save one of those. We left that protocol alone, since it is what refuses an old or damaged disk.
 - **After a power loss of 120,000 cameras on many machines,** the store took 27 s, and the cameras 30 s more. Six accountants need 11 s of CPU for them, and a camera that has waited long retries only every 10 to 15 s. We did not shorten that backoff, since it is what keeps 400,000 from flooding the accountants.
 - **A call's cryptography** is half of its cost. A session key per run would remove it from renewals, but not from a start.

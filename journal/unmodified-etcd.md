@@ -7,7 +7,7 @@
 
 Without a quorum, the first supervisor stops all three members. Each records the next epoch, and runs `--force-new-cluster` on a
 copy of its disk to read its (epoch, revision). The highest is forced in place and writes the new epoch. The others join as
-learners, and nothing is served before the second voter.
+learners, and nothing is served before the second voter. An intact disk is now [opened itself, and only once](fleet-restart.md#the-store).
 
 That option drops entries above the disk's commit index. So a result is returned only after a later entry has committed in the
 same term, which carries the commit index to two disks. Reads need that too, since a retry that finds its charge is an
