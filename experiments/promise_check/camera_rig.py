@@ -71,12 +71,12 @@ class CameraRig:
         router_end = open_tunnel(f"t{subnet}")
         board_end = open_tunnel("mobile")
         script = (
-            f"ip link set mobile netns {name}; ip address add 10.77.{subnet}.1/24 dev t{subnet};"
-            f"ip link set t{subnet} up; ip -n {name} address add 10.77.{subnet}.2/24 dev mobile;"
-            f"ip -n {name} link set mobile up; ip -n {name} route add 10.77.0.0/16 dev mobile;"
+            f"ip link set mobile netns {name}; ip address add 10.88.{subnet}.1/24 dev t{subnet};"
+            f"ip link set t{subnet} up; ip -n {name} address add 10.88.{subnet}.2/24 dev mobile;"
+            f"ip -n {name} link set mobile up; ip -n {name} route add 10.88.0.0/16 dev mobile;"
             f"ip link add name c{subnet} type veth peer name video netns {name};"  # the private link to the camera
-            f"ip address add 10.78.{subnet}.1/24 dev c{subnet}; ip link set c{subnet} up;"
-            f"ip -n {name} address add 10.78.{subnet}.2/24 dev video; ip -n {name} link set video up"
+            f"ip address add 10.89.{subnet}.1/24 dev c{subnet}; ip link set c{subnet} up;"
+            f"ip -n {name} address add 10.89.{subnet}.2/24 dev video; ip -n {name} link set video up"
         )
         subprocess.run(["sh", "-ec", script], check=True)
         loop.add_reader(router_end, self.delay_packet, router_end, board_end)
@@ -162,7 +162,7 @@ async def run_rigs(directory, stream_path, *assignments):
     for assignment in assignments:
         name, subnet = assignment.split("=")
         rig = CameraRig(Path(directory), access_units, name, subnet)
-        servers.append(await asyncio.start_server(rig.serve_connection, f"10.78.{subnet}.1", RTSP_PORT))
+        servers.append(await asyncio.start_server(rig.serve_connection, f"10.89.{subnet}.1", RTSP_PORT))
     os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(3))
     print("ready", flush=True)
     await asyncio.gather(record_stalls(rig), *(server.serve_forever() for server in servers))

@@ -57,7 +57,7 @@ class Host:
     def __init__(self, directory, name, subnet, *, has_ethernet):
         self.name = name
         self.subnet = subnet
-        self.address = f"10.77.{subnet}.2"
+        self.address = f"10.88.{subnet}.2"
         self.image_path = directory / "disks" / name
         self.log_path = directory / "logs" / name
         self.state_directory = Path("/run/hosts", name)
@@ -69,9 +69,9 @@ class Host:
         if has_ethernet:
             run_shell(
                 f"ip link add name v{subnet} type veth peer name eth0 netns {name}; ip link set v{subnet} up;"
-                f"ip address add 10.77.{subnet}.1/24 dev v{subnet};"
+                f"ip address add 10.88.{subnet}.1/24 dev v{subnet};"
                 f"ip -n {name} address add {self.address}/24 dev eth0;"
-                f"ip -n {name} link set eth0 up; ip -n {name} route add 10.77.0.0/16 via 10.77.{subnet}.1"
+                f"ip -n {name} link set eth0 up; ip -n {name} route add 10.88.0.0/16 via 10.88.{subnet}.1"
             )
         self.boot_host()
 

@@ -87,7 +87,7 @@ async def start_fleet(cluster, stream_path, has_rounds):
         host = cluster.add_host(name, has_ethernet=False)
         cluster.install_files(host, "device", [device_name], cluster.operator.disk)
         options = "--edge", EDGES[int(device_name[-1]) % len(EDGES)], "--output", f"/run/{name}.results"
-        host.commands = [["dpsplit", "serve", "device", f"rtsp://10.78.{host.subnet}.1:{RTSP_PORT}/street", *options]]
+        host.commands = [["dpsplit", "serve", "device", f"rtsp://10.89.{host.subnet}.1:{RTSP_PORT}/street", *options]]
     assignments = [f"{name}={cluster.hosts[name].subnet}" for name in boards]
     rig = await asyncio.create_subprocess_exec(
         sys.executable, SCRIPT_DIRECTORY / "camera_rig.py", "/run", stream_path, *assignments, stdout=subprocess.PIPE
