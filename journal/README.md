@@ -219,6 +219,7 @@ A **superseded** file describes a mechanism or a figure that no longer exists. O
 
 Each is a record of the commit that it examined. The newest come first.
 
+- [Review of the last changes of release 0.4](review-of-0.4.md)
 - [Review of the camera's slots](camera-slots-review.md)
 - [Independent review of the datagram calls](datagram-sessions-review.md)
 - [Review of the slots, the compiled devices, the archive and the broker](review-of-slots-and-simulator.md)
