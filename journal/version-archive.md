@@ -64,6 +64,21 @@ No host had the 90 GB, so this run has the 262,800 versions with their records, 
 | The approver: 272 bytes of sketch, and an entry in the log and the change log, for each version | Kept: 71 MB of sketches, and by estimate 400 MB more |
 | `models list` and `privacy-report` verify every version. | Kept: about 80 s, by the cost of the signatures |
 
-**What stands in the way.** At real sizes, by extrapolation from the 30,000 versions, a restore takes 31 minutes, during which no grant is given, and a new member's archive 39. Pages are copied one at a time, at 13 to 29 MB/s. A restore should serve first and load the old versions afterwards, which needs a way to resume. The archive has been tested with killed processes, but not under power loss.
+**Backups and a restore at real sizes.** Five years at real sizes have still not run: they need 120 GB and over an hour. These are 20,000 versions, or 2.3 GB, each with its approval's log entry, in one run on four shared Xeon cores. Every value was compared before and after the restore.
+
+| Writing | Reading | A restart of all members | A whole backup | One with `--base` | Its restore |
+| --- | --- | --- | --- | --- | --- |
+| 73 s | 56 s | 6.8 s | 37 s | 13 s | 83 s |
+
+| What would break at five years | Found by | Now |
+| --- | --- | --- |
+| A backup failed at one stall of the store. The command repeats it only within its first 10 s. | An earlier run of this size, on a saturated machine | Each page is retried for 10 s. |
+| A backup's snapshot, with 525,000 records of versions and approvals and every camera's lines, had to be read in 60 s. | Reading | A running scan holds the compaction back, for up to ten minutes. |
+| If an archive was slow, a restore left the old values in etcd, above its quota, until the next day's sweep. | Reading | That starts a sweep. |
+| A restore wrote one batch at a time. | | Four: 26 MB/s instead of 19, in one pair of runs that the CPU limited |
+
+The last change first let blobs overtake the latest version's number, so that they stayed in etcd; a test found that. The second and third have only unit tests. The datagrams' counters and the certificates were read for limits within five years, and none was found.
+
+**What stands in the way.** At real sizes, by extrapolation from that run, a restore takes 18 minutes, during which no grant is given, and a new member's archive 39. A new member copies one page at a time, at 13 MB/s. A restore should serve first and load the old versions afterwards, which needs a way to resume. The archive has been tested with killed processes, but not under power loss.
 
 A member checks and repairs its archive at each start, and every 144 rounds.
