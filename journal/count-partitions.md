@@ -134,6 +134,23 @@ A snapshot now sends closed hours newest first, each followed by its coverage. A
 
 Hours older than the snapshot took 1.3 s each under that load, or 2.4 s with the start spread over eight. The open hour is still refused until the snapshot ends, and the peer answers for it. A host of several partitions was not measured.
 
+## One late edge
+
+The runs of 120,000 and 400,000 cameras had 26 and 49 refused queries. A query relied on the regular polls only while every edge was on schedule. Of 80 edges, nine were starved, so by our reading nearly every query polled all edges, and waited up to 6.5 s for the slowest. A test with one held poll reproduces the refusal. We have no profile of those runs that would confirm it as their cause.
+
+A query now polls only the late edges, for 0.5 s, and then needs only its peers. The first version let an answer fall after a peer's restart with an empty disk ([1410](review-of-0.4.md)).
+
+| Further change | Gain by itself |
+| --- | --- |
+| A search passes over the table in its own order, instead of a lookup for each name | 9 ms instead of 37 for 50,000 cameras, with a cold cache |
+| A service reads a single change of lines at once | 0.25 s on average, by the interval; not measured apart |
+
+At 50,000 cameras and 240 edges, a service's interpreter time was 14% calls to edges, 13% storing reports, 10% applying liveness, 7% searches, 7% maintenance and 6% decoding. The benchmark sends all cameras' liveness in the same second, while real sessions keep their own phases. We left that harder load as it is.
+
+One run of 100,000 cameras with 48 edges, two partitions and 17,500 crossings/s, after `--warm-up 25`, on a Xeon at a load average of 94: the services took 0.76 cores, a crossing 1.22 s at the median and 1.86 s at p99, and the slowest changed line 0.61 s. Every count was right.
+
+**Three runs of 400,000 on the quiet machine gave no figure.** Each was stopped after the 170 s that we had allowed, and the output that we kept has only the edges' closed connections. Three rebuilds there were stopped after 130 s. With the source, the target and the edges together on two cores, `feed_rebuild.py --hours 8 --age-hours 25` took 4.0 s per hour, and its set-up alone two minutes.
+
 ## The benchmarks
 
 `python -m benchmarks.feed_cost` gives every camera two lines, a zone and a new session each minute, with uneven rates of crossings. It starts five queries a second, of which every tenth covers a month. Its edges are the real reporting code on synthetic workers, on the same machine. In every run, every camera's stored count equalled what its edge had found.

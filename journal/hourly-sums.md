@@ -98,6 +98,18 @@ Of 17 core-seconds, the scan of sums took 9, that of extremes 2.7, that of the c
 
 With LZ4, and with a day's shards planned once (0.31 to 0.16 s), the service took 12.5 to 16.6 core-seconds in place of 16.2 to 21.4. A later series took 14.7 to 16.4. The command took 6.3 to 7.6 s, on three shared cores, and not in alternation. Its earlier 8.0 to 10.7 s may include an import of Numba by every command, which we found and removed afterwards. **Neither aim was measured again on the quiet eight cores.** A camera's year took 2.8 to 3.4 s on the three. A filter through a cast to an `ENUM` of the selected cameras did not end within ten minutes.
 
+### LZ4 on the quiet machine
+
+At e2cce6fa, three runs on eight cores of a 32-core AMD EPYC machine, with `feed_rebuild.py` on twelve others. Each run started a new service, so each command was the first query of its files, which it had to verify. The earlier series had that only in its first run. A command also no longer collects garbage at its exit, which took 0.15 s of the 1.0 s of its imports on a busy Xeon.
+
+| Query | Aim | Command | API, after that command |
+| --- | --- | --- | --- |
+| A camera's year | 1.5 | 1.48, **1.60, 1.84** | 0.46, 0.49, 0.54 |
+| A district's month | 3 | **3.25, 3.32, 3.48** | 2.23, 2.23, 2.27 |
+| The fleet's month | 8 | 5.46, 6.05, 5.07 | 5.16, 4.80, 4.50 |
+
+**The command still misses a district's month.** We had expected LZ4 to bring it below 3 s. The service took 15.7 to 16.3 core-seconds for the command, and 13.7 to 14.2 for the API.
+
 ## What stands in the way
 
 - **DuckDB decodes about 4.5 ns per value, selected or not.** The main scan took 5.2 core-seconds for the fleet and 4.9 for a seventh of it, and 3 to 8 in all 15 combinations of order, encoding and row group. A district's cameras are in every row group. So a district costs about as much as the fleet, some 100 times its limit, and only more cores shorten it.
