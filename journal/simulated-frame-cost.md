@@ -33,6 +33,17 @@ The shared machine's speed varied by half between runs. So we compared variants 
 
 **A wrong conclusion.** [An earlier prefetch](compiled-state-machine.md#each-change-by-itself) had gained nothing. It fetched the present event's device, in a loop of one process that nothing evicted. A real process shares its core, and only a fetch one event ahead overlaps any work.
 
+## Together
+
+`benchmarks/simulated_frame_cost.py --device-count 3000 --duration-s 45`, on 32 AMD EPYC virtual cores. These four runs ran at the same time, once. They include the first renewals, and a round's announcement to half of the devices.
+
+| Microseconds per frame | 9908dcd4 | 085d7ef3 |
+| --- | --- | --- |
+| At 15 frames/s | 57.3 | 40.3 |
+| At 5 frames/s | 93.2 | 64.6 |
+
+The two rates give about 28 microseconds per frame, and 0.18 ms per camera and second beside the frames. A renewal takes about 1.4 ms of interpreted calls and signatures, and a round's announcement a TLS handshake.
+
 ## A stall
 
 A request may leave about 112 ms late and still be answered on time, since its lag replaces its round trip. The runner skipped slots from 65 ms on, a limit from the time when retransmissions were interpreted. The first late batch now gets the whole 112 ms, and only a process that keeps lagging gets the lower limit. The lag still counts in each frame's latency.
@@ -50,3 +61,24 @@ The price is the burst, which raises the edges' p99. A signal does not delay the
 Real slow hosts have no such stalls: they lose 30 to 60% of their cores in slices of a few milliseconds. At 40,000 cameras, full devices took 82 of those hosts' 116 busy cores, and a profile put over 90% of that in the product's own code. So a full device on a crowded host now counts its wait for a core as its board's busy time, and skips the network as a slow board does. We have no measurement of that change alone.
 
 A failed host used to leave host 0 waiting in silence. Its error, a crash of one of its processes, or 15 s without its heartbeat now appears in host 0's log.
+
+## What stands in the way
+
+**`steady.toml` saturates 32 virtual cores.** One run of its first 100 s, shortly after 1e6f5215, had 90.2% on time, 89.5% in the worst district, an edge p99 of 21 to 38 ms, 11,895 new sessions and no violation. That is worse than [the 97.4% of an earlier run](compiled-state-machine.md#what-stands-in-the-way), on another machine and of 60 s. We did not run the old source on this one, so a regression is not excluded.
+
+| Cores | 0 to 4 s, 97% on time | 8 to 16 s, 79% | 45 to 53 s, 87% |
+| --- | --- | --- | --- |
+| Devices, of which 15 full ones take 2.6 | 14.4 | 15.9 | 13.9 |
+| The edges' child processes; control processes | 8.3; 2.0 | 8.1; 2.1 | 12.8; 1.9 |
+| Accountants and store | 0.2 | 1.1 | 1.1 |
+| Trainers, which take only idle time | 0.0 | 1.9 | 0.0 |
+| Withheld by the hypervisor; idle | 0.9; 5.1 | 1.7; 0.8 | 0.4; 0.9 |
+
+- **The first renewals are the product's, and the dip is the shared host's.** They cost the servers about one core, and the simulated cameras 1.5, which real ones take from their own boards. The host had hardly that much left, and the fleet did not recover afterwards.
+- **A frame costs 56 microseconds there,** twice as much as on an idle host.
+- **The edges' children rose from 8 to 14 cores** between the 20th and the 80th second. We suspect replays of the dip's gaps, but did not separate them from the workers.
+- The full devices of such a host now take the small network, which should free 1.5 cores. No run has shown that.
+
+**`three_failures.toml` has no valid new run.** To save time we ran three at once on one machine, at 085d7ef3, expecting 5 cores each. They saturated it: 54 to 57% were on time, and every timing goal was missed. None had a violation or a refused version. A frame took 320 microseconds, probably because the scenario's uploads spread its devices over many nearly idle processes, whose batches take about 0.17 ms each even when empty.
+
+**`dead_zone.toml` has not run at its size.** An edge tracks about 50 segments a second, so its eight edges would need about 125 s for 50,000 segments, and the scenario leaves 100.
