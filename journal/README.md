@@ -107,7 +107,8 @@ A **superseded** file describes a mechanism or a figure that no longer exists. O
 | --- | --- |
 | [One network with appearance and motion](detector-network.md) | Current |
 | [The small network as a pruned copy of the large one](pruned-small-network.md) | Current |
-| [Pairs of pasted heads for the small network](pasted-heads.md) | Current |
+| [Pairs of pasted heads for the small network](pasted-heads.md) | **Partly superseded** by [rounding-noise](rounding-noise.md) |
+| [Rounding noise, and the approver's refusal of the small network](rounding-noise.md) | Current |
 | [A learned correction of the small network's tracks](temporal-correction.md) | Current |
 | [What a reply adds to the device's boxes](fusion.md) | Current |
 | [Continuous scenes with a stationary difficulty](synthetic-scenes.md) | Current |

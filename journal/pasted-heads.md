@@ -6,7 +6,7 @@
 was the suspected cause, and the approver accepted its weights on only one seed of four. There were six shared cores for 80 minutes. A GPU was asked for three times, and none
 could be started.
 
-**The result has 83% and 80%, but the approver refuses it, and informed attackers do better against it. The packaged weights are unchanged, and bug 1061 stays.**
+**The result has 83% and 80%, but the approver refuses it, and informed attackers do better against it. The packaged weights are unchanged, and bug 1061 stays.** [A later training](rounding-noise.md) continued from it, and is packaged.
 
 ## The limit
 

@@ -2,6 +2,7 @@
 
 import argparse
 import copy
+import random
 import time
 from pathlib import Path
 
@@ -26,12 +27,14 @@ LOSS_NAMES = ("labels", "teacher", "cyclists", "synthetic_pairs", "other_pairs")
 WARM_UP_STEP_COUNT = 60
 REPORT_INTERVAL_S = 30
 NEAR_HEIGHTS = (25, 45)  # of a box, over which the penalty rises to its full weight
-DISTANT_RELIEF = 0.9
+DISTANT_RELIEF = 0.5
 MIN_TEACHER_SCORE = 0.1
-SYNTHETIC_PAIR_DIVISOR = 3  # the first of this many parts of the pairs are synthetic
+SYNTHETIC_BOX_GAIN = 4  # A higher weight on the synthetic scores too would lower those of pedestrians.
+SYNTHETIC_PAIR_DIVISOR = 2  # the first of this many parts of the pairs are synthetic
 # Most of the teacher's background is below the int8 range. At the limit itself, it would add up to 30 objects a frame.
 SATURATED_LOGIT_SHIFT = 2
 AVERAGE_WEIGHT = 0.01  # of a step in the moving average of the weights
+NOISE_POOL_SIZE = 2**17  # values for each frame, which is more than any map has
 
 
 def build_parser(description):
@@ -46,7 +49,8 @@ def build_parser(description):
     parser.add_argument("--loss-weights", type=float, nargs=5, default=(0.5, 0.5, 0.25, 0, 0), metavar=LOSS_NAMES)
     parser.add_argument("--batch-size", type=int, default=8, help="examples of one gradient")
     parser.add_argument("--pair-count", type=int, default=0, help="of them that run again with other faces")
-    parser.add_argument("--synthetic-directory", type=Path, help="a buffer that supplies a third of the pairs")
+    parser.add_argument("--synthetic-directory", type=Path, help="a buffer that supplies half of the pairs")
+    parser.add_argument("--noise-gain", type=float, default=0, help="in the pairs, relative to the int8 rounding")
     return parser
 
 
@@ -198,6 +202,9 @@ def compute_identity_losses(predictions, others, teacher):
     nearness = ((heights - NEAR_HEIGHTS[0]) / (NEAR_HEIGHTS[1] - NEAR_HEIGHTS[0])).clamp(0, 1)
     presence = (teacher[:, BOX_VALUE_COUNT:].amax(1, keepdim=True).sigmoid() / MIN_TEACHER_SCORE).clamp(max=1)
     deviations = (1 - DISTANT_RELIEF * presence * (1 - nearness)) * (predictions - others) / 2
+    gains = torch.ones_like(deviations[..., :1])
+    gains[: len(gains) // SYNTHETIC_PAIR_DIVISOR, :BOX_VALUE_COUNT] = SYNTHETIC_BOX_GAIN
+    deviations = gains * deviations
     means = ((predictions + others) / 2).detach()
     return loss.compute_identity_losses(means + deviations, means - deviations)
 
@@ -220,11 +227,28 @@ def score_predictions(predictions, targets, teacher):
     return torch.stack([values.mean() for values in losses])
 
 
+class RoundingNoise:
+    """Imitates the int8 graph's rounding, `gain` times as large, in the last `frame_count` frames of a batch.
+
+    Those are the pairs' second versions, so the penalty on their difference also makes the outputs robust to it.
+    """
+
+    def __init__(self, frame_count, gain):
+        self.frame_count = frame_count
+        self.pool = (gain * (torch.rand(frame_count * NOISE_POOL_SIZE) - 0.5)).bfloat16()
+
+    def add_to(self, maps, value_range):
+        values = maps.permute(0, 2, 3, 1)[len(maps) - self.frame_count :]
+        noise = self.pool[random.randrange(len(self.pool) - values.numel() + 1) :][: values.numel()]
+        values.add_(noise.view_as(values), alpha=(value_range.high - value_range.low) / 255)
+
+
 class _Clamp(torch.autograd.Function):
     """Clamps in place. The output has all that the gradient needs, so the input is not kept."""
 
     @staticmethod
-    def forward(context, maps, value_range):
+    def forward(context, maps, value_range, noise):
+        noise.add_to(maps, value_range)
         context.mark_dirty(maps.clamp_(*value_range))
         context.save_for_backward(maps)
         context.value_range = value_range
@@ -232,17 +256,20 @@ class _Clamp(torch.autograd.Function):
 
     @staticmethod
     def backward(context, gradient):
-        return torch.ops.aten.hardtanh_backward(gradient, *context.saved_tensors, *context.value_range), None
+        return torch.ops.aten.hardtanh_backward(gradient, *context.saved_tensors, *context.value_range), None, None
 
 
 class TrainingArithmetic(Arithmetic):
     """Keeps every map and gradient channels-last, and computes only the outputs of the packaged classes."""
 
+    def __init__(self, noise):
+        self.noise = noise
+
     def convolve(self, layer, maps, output_range=HIDDEN_RANGE):
-        return _Clamp.apply(layer(maps), output_range)
+        return _Clamp.apply(layer(maps), output_range, self.noise)
 
     def add(self, first, second, output_range=HIDDEN_RANGE):
-        return _Clamp.apply(first + second, output_range)
+        return _Clamp.apply(first + second, output_range, self.noise)
 
     def crop_rows(self, maps, reference):
         return maps
@@ -255,8 +282,8 @@ class TrainingArithmetic(Arithmetic):
         return torch.cat(levels, 1).mT.to(torch.float32, memory_format=torch.contiguous_format)
 
 
-def compute_losses(network, batch):
+def compute_losses(network, batch, noise):
     """Return the mean losses of `LOSS_NAMES`."""
     with torch.autocast(batch["image"].device.type, torch.bfloat16, cache_enabled=False):
-        predictions = network(TrainingArithmetic(), batch["image"], batch["motion"])
+        predictions = network(TrainingArithmetic(noise), batch["image"], batch["motion"])
     return score_predictions(predictions, batch["targets"], batch["teacher"])

@@ -4,6 +4,7 @@ The product's training repaints a head with a random texture. That is a far larg
 small network becomes invariant to it only by ignoring the best evidence of a near person.
 """
 
+import itertools
 import random
 
 import cv2
@@ -25,7 +26,9 @@ SEARCH_RADIUS = 14  # for a region's position in the previous frame
 MAX_STILL_DIFFERENCE = 14  # mean levels between a region and the background, if the background contains the object
 ORIGINAL_PROBABILITY = 0.25  # of a pair whose first version keeps its own heads
 # A pasted entry must not become the sign of an object. So some regions keep their pixels, and some are at no object.
-PASTE_PROBABILITY = 0.75
+# A distant head leaks little, but is much of what shows its object, so it is rarely replaced.
+PASTE_HALF_HEIGHTS = (2.2, 4)
+PASTE_PROBABILITIES = (0.1, 0.75)
 STRAY_PROBABILITY = 0.5
 MIN_HALF_HEIGHT = 2  # of a pasted head
 
@@ -78,7 +81,8 @@ def find_previous_offset(frame, previous, box):
 
 def choose_regions(generator, regions):
     regions = [region for region in regions if region.is_plate or region.half_height > MIN_HALF_HEIGHT]
-    regions = [region for region in regions if generator.random() < PASTE_PROBABILITY]
+    probabilities = np.interp([region.half_height for region in regions], PASTE_HALF_HEIGHTS, PASTE_PROBABILITIES)
+    regions = list(itertools.compress(regions, generator.random(len(regions)) < probabilities))
     if generator.random() < STRAY_PROBABILITY:
         is_plate, radius = generator.random() < 0.7, 2.5 * 3 ** generator.random()
         x, y = generator.uniform(0, (FRAME_WIDTH, FRAME_HEIGHT))

@@ -4,6 +4,7 @@ Put the directory on tmpfs. A training reads it while it is refilled, so either 
 """
 
 import argparse
+import functools
 import json
 import multiprocessing
 import signal
@@ -13,6 +14,7 @@ import cv2
 import numpy as np
 from identity_pairs import IdentityPainter
 from pack_photographs import read_photographs
+from synthetic_pairs import SyntheticPairSampler
 
 from dpsplit.common.child_process import set_parent_death_signal
 from dpsplit.detector.background import stack_blocks
@@ -22,7 +24,6 @@ from dpsplit.detector.model import load_model
 from dpsplit.detector.network import INPUT_SHAPES
 from dpsplit.detector.targets import TARGET_SIZE
 from dpsplit.scenes.sprites import CLASS_NAMES, CYCLIST, PEDESTRIAN
-from dpsplit.tools.pretraining.clips import sample_synthetic_clip
 from dpsplit.tools.pretraining.collages import build_collage_sampler
 from dpsplit.tools.pretraining.examples import observe_clip
 from dpsplit.tools.pretraining.sources import build_packaged_source
@@ -33,7 +34,7 @@ FIELDS = {
     prefix + name: (np.uint8, shape[1:]) for prefix in ("", "other_") for name, shape in INPUT_SHAPES["small"].items()
 } | {"targets": (np.float16, (TARGET_SIZE, len(CENTERS))), "teacher": (np.uint8, (OUTPUT_COUNT, len(CENTERS)))}
 FIELDS["is_pair"] = (np.bool_, ())
-PAIR_PROBABILITY = 0.35
+PAIR_PROBABILITY = 0.5
 AVERAGED_PROBABILITY = 0.4  # of an image that is reduced by averaging, and not by sampling
 MIN_CROWD_SIZE = 6
 CROWD_WEIGHT = 3  # how much more often a photograph with a crowd is drawn
@@ -80,9 +81,16 @@ def build_source(path, photographs):
     return lambda generator: (sampler.sample_clip if generator.random() < COLLAGE_PROBABILITY else source)(generator)
 
 
-def convert_frame(frame, painter, pair_probability, teacher, generator):
-    is_pair = generator.random() < pair_probability
-    versions = painter.paint_pair(generator, frame) if is_pair else [(frame.image, stack_blocks(frame.motion))]
+def generate_examples(source, painter, generator):
+    """Yield the targets, and one or two of (image planes, stacked motion planes)."""
+    for frame in observe_clip(generator, source(generator), CLASS_NAMES):
+        if generator.random() < PAIR_PROBABILITY:
+            yield frame.targets, painter.paint_pair(generator, frame)
+        else:
+            yield frame.targets, [(frame.image, stack_blocks(frame.motion))]
+
+
+def convert_versions(targets, versions, teacher, generator):
     image, motion = versions[0]
     (codes,) = teacher.run(None, {"image": stack_blocks(image)[None], "motion": motion[None]})
     is_averaged = generator.random() < AVERAGED_PROBABILITY
@@ -92,19 +100,19 @@ def convert_frame(frame, painter, pair_probability, teacher, generator):
             return np.array([cv2.resize(plane, None, None, 0.5, 0.5, cv2.INTER_AREA) for plane in planes])
         return np.ascontiguousarray(planes[:, ::2, ::2])
 
-    example = {"targets": frame.targets, "teacher": codes[0, :, :OUTPUT_COUNT].T, "is_pair": is_pair}
+    example = {"targets": targets, "teacher": codes[0, :, :OUTPUT_COUNT].T, "is_pair": len(versions) == 2}
     for prefix, (image, motion) in zip(("", "other_"), versions, strict=False):
         example |= {f"{prefix}image": stack_blocks(reduce_image(image)), f"{prefix}motion": motion}
     return example
 
 
-def run_renderer(source, painter, pair_probability, model, buffer, lock):
+def run_renderer(sampler, model, buffer, lock):
     set_parent_death_signal(signal.SIGKILL)
     generator = np.random.default_rng()
     teacher = load_graphs().load_network_session(model, "large")
     while True:
-        for frame in observe_clip(generator, source(generator), CLASS_NAMES):
-            example = convert_frame(frame, painter, pair_probability, teacher, generator)
+        for targets, versions in sampler(generator):
+            example = convert_versions(targets, versions, teacher, generator)
             with lock:
                 buffer.add_example(example)
 
@@ -124,9 +132,12 @@ def main():
     model = load_model(arguments.teacher).select_network("large")
     buffer = ExampleBuffer(arguments.buffer_directory, arguments.capacity)
     photographs = read_photographs(arguments.photographs)
-    source = sample_synthetic_clip if arguments.synthetic else build_source(arguments.photographs, photographs)
-    painter = IdentityPainter(photographs, synthetic_probability=0.8 if arguments.synthetic else 0.1)
-    shared = (source, painter, 1 if arguments.synthetic else PAIR_PROBABILITY, model, buffer, context.Lock())
+    painter = IdentityPainter(photographs, synthetic_probability=0.1)
+    if arguments.synthetic:
+        sampler = SyntheticPairSampler(painter).generate_examples
+    else:
+        sampler = functools.partial(generate_examples, build_source(arguments.photographs, photographs), painter)
+    shared = (sampler, model, buffer, context.Lock())
     for _ in range(arguments.processes):
         context.Process(target=run_renderer, args=shared).start()
 

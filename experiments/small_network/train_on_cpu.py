@@ -33,12 +33,13 @@ def main():
     network = distillation.load_checkpoint(arguments.initial_checkpoint).share_memory()
     replica_network = copy.deepcopy(network)
     parameters, replica_parameters = list(network.parameters()), list(replica_network.parameters())
+    noise = distillation.RoundingNoise(arguments.pair_count, arguments.noise_gain)
 
     def compute_gradients(generator):
         batch = distillation.sample_batch(buffers, generator, arguments.pair_count)
         with torch.no_grad():
             torch._foreach_copy_(replica_parameters, parameters)
-        losses = distillation.compute_losses(replica_network, batch)
+        losses = distillation.compute_losses(replica_network, batch, noise)
         gradients = torch.autograd.grad(losses @ torch.tensor(arguments.loss_weights), replica_parameters)
         return [*gradients, torch.cat([losses.detach(), torch.ones(1)])]
 

@@ -33,10 +33,11 @@ def main():
     loss._STRIDES = loss._STRIDES.to(arguments.device)
     network = distillation.load_checkpoint(arguments.initial_checkpoint)
     optimizer, schedule = Soap(network), distillation.Schedule(arguments, network, buffers[-1])
+    noise = distillation.RoundingNoise(arguments.pair_count, arguments.noise_gain)
     loss_weights = torch.tensor(arguments.loss_weights)
     while not schedule.is_finished:
         batch = {name: values.to(arguments.device, non_blocking=True) for name, values in next(batches).items()}
-        losses = distillation.compute_losses(network, batch)
+        losses = distillation.compute_losses(network, batch, noise)
         network.zero_grad()
         (losses @ loss_weights).backward()
         optimizer.apply_gradients(schedule.record_step(losses.detach(), arguments.batch_size))
