@@ -133,3 +133,7 @@ The fleet never had 98%, so no recovery reached that goal. These are the times u
 4. **An edge's control process is one thread,** and takes about 115 microseconds per camera and second at any frame rate. That is 0.57 cores for 5,000 cameras, so an edge ends at about 7,000, however many workers it has.
 5. **Every feed service talks to every edge.** With 80 edges, the feed took twice as much per frame for 120,000 cameras as for 40,000. One call per edge and feed host is not built.
 6. **62 enrolments at once overloaded the store,** and 45 of them failed; repeating them succeeded. The simulator now lets twelve hosts enrol at a time, which no large run has used yet.
+
+## The second large runs
+
+**The question.** The first ones left six obstacles, and each has had a remedy since: a cheaper simulated device and control process, a store that opens each disk once, accountants that defer calls, and enrolments that wait. With those, and with cameras spread by each host's measured speed, do 120,000 cameras reach 99%, and do 400,000 restart within 60 s? `crowds_in_phase.toml` runs for the first time. No single machine holds any of the three.
