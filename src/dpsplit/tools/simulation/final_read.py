@@ -10,19 +10,20 @@ import msgspec
 from dpsplit.accountant.ledger import Account
 from dpsplit.accountant.records import get_account_key
 from dpsplit.administration.operator_client import open_operator_client
-from dpsplit.common.errors import DpsplitError, InvalidInputError, UnavailableError
+from dpsplit.common.errors import DpsplitError, InvalidInputError, NoSpareCapacityError, UnavailableError
 from dpsplit.common.files import write_file_atomically
+from dpsplit.configuration.endpoints import Endpoint
 from dpsplit.detector.model import load_initial_model
 from dpsplit.protocol.codec import decode_message, encode_message
 from dpsplit.protocol.messages import Empty, ModelVersion
 from dpsplit.protocol.round_messages import GET_COORDINATOR_STATUS, Manifest, RoundOutcome
 from dpsplit.rounds.clients.registry_client import RegistryClient
 from dpsplit.store.backend import MAX_BATCH_ITEM_COUNT
-from dpsplit.store.interface import LATEST_VERSION_KEY, ROUND_KEY
+from dpsplit.store.interface import LATEST_VERSION_KEY, ROUND_KEY, Entry
 from dpsplit.store.remote_backend import GET_ENTRIES
 from dpsplit.store.rollback import UPTIME_KEY
 from dpsplit.tools.simulation.history import read_run_record
-from dpsplit.transport.rpc_client import ReplicaClient
+from dpsplit.transport.rpc_client import ReplicaClient, generate_backoff_delays
 from dpsplit.transport.runtime import Runtime
 
 FINAL_STATE_FILE_NAME = "final.msgpack"
@@ -112,12 +113,22 @@ async def _read_final_state(runtime: Runtime, device_ids: list[str], history_dir
     return FinalState(read_at_s, own_accounts, versions, outcomes, installed_digests, approval_key, diverged_keys)
 
 
+async def _read_entries(runtime: Runtime, member: Endpoint, keys: list[str]) -> list[Entry | None]:
+    """Every host reads at the same time, and a member refuses the bulk calls beyond its limit."""
+    delays_s = generate_backoff_delays(first_delay_s=_RETRY_INTERVAL_S / 10)
+    while True:
+        try:
+            return await runtime.client.call_method(member, GET_ENTRIES, keys)
+        except NoSpareCapacityError:
+            await asyncio.sleep(next(delays_s))
+
+
 async def find_diverged_keys(runtime: Runtime, keys: list[str]) -> list[str]:
     """Read from each member, and from the first again. A key that has not changed meanwhile must be equal on all."""
     members, diverged_keys = runtime.configuration.store.members, []
     for start in range(0, len(keys), MAX_BATCH_ITEM_COUNT):
         batch = keys[start : start + MAX_BATCH_ITEM_COUNT]
-        replies = [await runtime.client.call_method(member, GET_ENTRIES, batch) for member in (*members, members[0])]
+        replies = [await _read_entries(runtime, member, batch) for member in (*members, members[0])]
         for key, *entries in zip(batch, *replies, strict=True):
             if entries[0] == entries[-1] and len(set(entries)) > 1:
                 diverged_keys.append(key)
