@@ -75,10 +75,9 @@ No host had the 90 GB, so this run has the 262,800 versions with their records, 
 | A backup failed at one stall of the store. The command repeats it only within its first 10 s. | An earlier run of this size, on a saturated machine | Each page is retried for 10 s. |
 | A backup's snapshot, with 525,000 records of versions and approvals and every camera's lines, had to be read in 60 s. | Reading | A running scan holds the compaction back, for up to ten minutes. |
 | If an archive was slow, a restore left the old values in etcd, above its quota, until the next day's sweep. | Reading | That starts a sweep. |
-| A restore wrote one batch at a time. | | Four: 26 MB/s instead of 19, in one pair of runs that the CPU limited |
 
-The last change first let blobs overtake the latest version's number, so that they stayed in etcd; a test found that. The second and third have only unit tests. The datagrams' counters and the certificates were read for limits within five years, and none was found.
+That run restored four batches at a time, at 26 MB/s instead of 19. **We took that back.** It needed a looser bound in the test of [bug 979](bugs/bug-979-logged-models-on-slow-link.md), and the independent check showed why the bound was there: at 8 Mbit/s all four batches timed out, and left the store closed (bug 1361). The second and third change have only unit tests. The datagrams' counters and the certificates were read for limits within five years, and none was found.
 
-**What stands in the way.** At real sizes, by extrapolation from that run, a restore takes 18 minutes, during which no grant is given, and a new member's archive 39. A new member copies one page at a time, at 13 MB/s. A restore should serve first and load the old versions afterwards, which needs a way to resume. The archive has been tested with killed processes, but not under power loss.
+**What stands in the way.** At real sizes, by extrapolation from that run, a restore takes 26 minutes at 19 MB/s, during which no grant is given, and a new member's archive 39. A new member copies one page at a time, at 13 MB/s. A restore should serve first and load the old versions afterwards, which needs a way to resume. The archive has been tested with killed processes, but not under power loss.
 
 A member checks and repairs its archive at each start, and every 144 rounds.

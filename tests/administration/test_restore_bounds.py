@@ -433,7 +433,7 @@ async def test_large_values_are_sent_in_batches_of_bounded_size():
     async def commit_transaction(transaction):
         pending_sizes.append(sum(map(len, transaction.puts.values())))
         await asyncio.sleep(0)
-        assert sum(pending_sizes) <= 4 * (TARGET_BATCH_BYTES + MAX_VALUE_BYTES)  # four concurrent batches
+        assert sum(pending_sizes) <= 2 * TARGET_BATCH_BYTES
         pending_sizes.pop()
         written_values.update(transaction.puts)
         return 1

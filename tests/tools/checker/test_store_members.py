@@ -1,9 +1,11 @@
 """The checker compares the store's members by itself."""
 
 from types import SimpleNamespace
+from unittest import mock
 
 from msgspec.structs import replace
 
+from dpsplit.common.errors import NoSpareCapacityError
 from dpsplit.store.interface import Entry
 from dpsplit.tools.simulation.checker import check_history
 from dpsplit.tools.simulation.final_read import find_diverged_keys, load_final_state, write_final_state
@@ -26,3 +28,10 @@ async def test_members_that_disagree_on_an_unchanged_key_violate_s1(script):
     assert check_history(script.directory).violations == [
         {"condition": "S1", "detail": "the store's members disagree on diverged"}
     ]
+
+
+async def test_comparison_waits_for_a_member_that_refuses_a_bulk_call():
+    call_method = mock.AsyncMock(side_effect=[[None], NoSpareCapacityError("busy"), [Entry(b"1", 5)], [None]])
+    configuration = SimpleNamespace(store=SimpleNamespace(members="ab"))
+    runtime = SimpleNamespace(configuration=configuration, client=SimpleNamespace(call_method=call_method))
+    assert await find_diverged_keys(runtime, ["diverged"]) == ["diverged"]

@@ -6,7 +6,6 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 from dpsplit.common.errors import ConflictError
-from dpsplit.common.tasks import run_concurrently
 from dpsplit.store.backend import TARGET_BATCH_BYTES
 from dpsplit.store.interface import ABSENT_REVISION, COMPLETE_KEY, ROLLBACK_KEY, Store, Transaction
 from dpsplit.transport.rpc_client import retry_unavailable
@@ -17,7 +16,6 @@ SOURCE_PATH_KEY = "store/reconcile_source"
 _CONTROL_KEYS = (FENCE_KEY, SOURCE_PATH_KEY, ROLLBACK_KEY)  # only the last write deletes these
 _TRANSACTION_KEY_COUNT = 16
 _BATCH_TRANSACTION_COUNT = 64
-_CONCURRENT_BATCH_COUNT = 4
 _FENCED_MESSAGE = "another restore has started to write this store"
 
 
@@ -33,14 +31,10 @@ class FencedWriter:
         await self.write_pages([values])
 
     async def write_pages(self, pages: Iterable[Mapping[str, bytes | None]]) -> None:
-        """`write_values` for each page, in no particular order. Only a few pages are in memory at a time."""
-        batches = (self._build_batch(page, keys) for page in pages for keys in _split_batches(page))
-
-        async def commit_batches() -> None:
-            for batch in batches:
-                await retry_unavailable(functools.partial(self._commit_batch, batch))
-
-        await run_concurrently(*(commit_batches() for _ in range(_CONCURRENT_BATCH_COUNT)))
+        """`write_values` for each page. Concurrent batches would share a slow link, and all exceed their timeouts."""
+        for page in pages:
+            for keys in _split_batches(page):
+                await retry_unavailable(functools.partial(self._commit_batch, self._build_batch(page, keys)))
 
     async def commit_last_write(self, puts: Mapping[str, bytes], *, unique_key: str) -> None:
         """Write `puts` and remove the fence atomically. No other writer's `puts` may have `unique_key`.
