@@ -167,6 +167,7 @@ def test_sampler_runs_the_same_instructions_for_any_clean_cells():
             gc.enable()
         return tuple(offsets)
 
+    sample_cells(build_clean_cells(()), LAYOUT.get_level(32_000))  # the first call fills the level's caches
     inputs = [(), (5,), range(MAX_CELL_COUNT), (2**31 - 1, -(2**31))] * 10
     assert len({trace_instructions(build_clean_cells(cells)) for cells in inputs}) == 1
 

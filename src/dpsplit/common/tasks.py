@@ -34,6 +34,22 @@ async def run_concurrently(*coroutines: Coroutine[Any, Any, object]) -> None:
         raise group.exceptions[0] from group.exceptions[0].__cause__
 
 
+async def run_until_cancelled(*coroutines: Coroutine[Any, Any, object]) -> None:
+    """Like `run_concurrently`, for a caller that goes on after an error: a simultaneous cancellation takes precedence.
+
+    Python 3.11's `TaskGroup` drops its caller's cancellation if one of its tasks raises.
+    """
+    caller = asyncio.current_task()
+    assert caller is not None
+    cancellation_count = caller.cancelling()
+    try:
+        await asyncio.create_task(run_concurrently(*coroutines))
+    except Exception as error:
+        if caller.cancelling() > cancellation_count:
+            raise asyncio.CancelledError from error
+        raise
+
+
 async def run_with_shutdown(coroutine: Coroutine[Any, Any, object], shut_down: Callable[[], Awaitable[None]]) -> None:
     """Run `coroutine`. After SIGTERM or SIGINT, it keeps running until `shut_down()` has returned."""
     task = asyncio.create_task(coroutine)

@@ -11,7 +11,7 @@ from typing import Protocol
 
 from dpsplit.common.errors import ConflictError, DpsplitError, FencedError
 from dpsplit.common.events import Event, Ready
-from dpsplit.common.tasks import run_concurrently
+from dpsplit.common.tasks import run_concurrently, run_until_cancelled
 from dpsplit.configuration.privacy import PrivacySettings
 from dpsplit.detector.model import Model
 from dpsplit.device import link_messages, transitions
@@ -160,7 +160,7 @@ class Driver:
             while True:
                 minimum_version = await self._account.open_incarnation(self.models.held.signed_version)
                 try:
-                    await run_concurrently(
+                    await run_until_cancelled(
                         self._account.maintain_reservation(),
                         self._maintain_session(minimum_version),
                         self.models.follow_versions(minimum_version),
