@@ -149,7 +149,7 @@ At 50,000 cameras and 240 edges, a service's interpreter time was 14% calls to e
 
 One run of 100,000 cameras with 48 edges, two partitions and 17,500 crossings/s, after `--warm-up 25`, on a Xeon at a load average of 94: the services took 0.76 cores, a crossing 1.22 s at the median and 1.86 s at p99, and the slowest changed line 0.61 s. Every count was right.
 
-**Three runs of 400,000 on the quiet machine gave no figure.** Each was stopped after the 170 s that we had allowed, and the output that we kept has only the edges' closed connections. Three rebuilds there were stopped after 130 s. With the source, the target and the edges together on two cores, `feed_rebuild.py --hours 8 --age-hours 25` took 4.0 s per hour, and its set-up alone two minutes.
+**Three runs of 400,000 on the quiet machine gave no figure.** Each was stopped after the 170 s that we had allowed, and the output that we kept has only the edges' closed connections. A fourth, at a load average of about 120, failed in its set-up: the import of all lines checks the cameras' accounts without a retry, and one read of the store took over 3 s while eight services started. The quiet machine's set-up may have failed likewise, which would leave its edges waiting for lines; we had not kept its exit status. Three rebuilds there were stopped after 130 s. With the source, the target and the edges together on two cores, `feed_rebuild.py --hours 8 --age-hours 25` took 4.0 s per hour, and its set-up alone two minutes.
 
 ## The benchmarks
 
