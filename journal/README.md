@@ -32,6 +32,7 @@ A **superseded** file describes a mechanism or a figure that no longer exists. O
 | [The pixel path: YUV planes in compiled kernels](pixel-path.md) | Current |
 | [Eight cameras on two cores](multiple-cameras.md) | Current |
 | [A tenth of a core, and keyframes](tenth-of-a-core.md) | Current |
+| [The camera of 0.4, measured](camera-of-0.4.md) | Current |
 | [Results that said `offloaded` after the deadline](late-labels.md) | Current |
 | [Skipped frames: template matching, and a flag that names the board](shifted-candidates.md) | Current |
 | [Faults from real networks, hosts and the page](field-faults.md) | Current |

@@ -20,7 +20,7 @@ Each of these repeated at 2e39289c. [Datagram sessions](datagram-sessions.md) ha
 
 ## The checks again
 
-At 9908dcd4, on a machine at a load of 60 to 140, 37 of the 38 mock cameras and 15 of the 16 hosts' checks passed. The check of the reply's route calls functions that no longer exist. A copy that asks only the accountant had 10 of 10 replies on both interfaces. Three cameras behind 20, 90 and 140 ms, beside a background load, counted 60 to 63 vehicles in each whole minute, and none of those minutes had `slow_board`. The slowest was once told to change its camera's settings, although the cause was the load.
+At 9908dcd4, on a machine at a load of 60 to 140, 37 of the 38 mock cameras and 15 of the 16 hosts' checks passed. The check of the reply's route calls functions that no longer exist. A copy that asks only the accountant had 10 of 10 replies on both interfaces. Three cameras behind 20, 90 and 140 ms, beside a background load, counted 60 to 63 vehicles in each whole minute, and none of those minutes had `slow_board`. The slowest was once told to change its camera's settings, although the cause was the load. At b4b70db6, 53 of the 54 passed: the long round trip had 97%, so it fails only at times, and the B-frames had 60%.
 
 | Check | Figure | Why it stays |
 | --- | --- | --- |

@@ -99,7 +99,9 @@ Two cameras differ by about 1% over 11 minutes from their noise alone. No frame 
 
 ## Auditing a replay
 
-One replay gives the server one sample of the device's response, which could show nothing. So the audit's server cuts the link twice for 4 s, and then names another run in every permit. The device therefore uploads its two segments again and again, about 110 times in 70 s. Each permit arrives in the 45 ms before a release, while a frame is detected. The new features are the time from a permit to the upload's first byte, the bytes between two releases, and every field of the replayed records, including those of releases that never left live.
+One replay gives the server one sample of the device's response, which could show nothing. So the audit's server cuts the link for 4 s in every 16, and confirms a segment only after 25 uploads. That gives about 65 uploads and 650 replayed records in 80 s. A first version confirmed none, and saw only its first segment's 165 records. Each permit arrives in the 45 ms before a release, while a frame is detected. The new features are the time from a permit to the upload's first byte, the bytes between two releases, and every field of the replayed records, including those of releases that never left live.
+
+Neither case leaked, with or without real-time priority, at a limit of 0.23 bit/s. The control with outages leaked 3.7 bit/s, but only in its live releases. So nothing shows that these new features would find a small leak.
 
 ## Why a short gap loses crossings
 
