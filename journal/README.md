@@ -221,6 +221,7 @@ A **superseded** file describes a mechanism or a figure that no longer exists. O
 
 Each is a record of the commit that it examined. The newest come first.
 
+- [An independent check of the promises of release 0.4](independent-promise-check-0.4.md)
 - [Review of the last changes of release 0.4](review-of-0.4.md)
 - [Review of the camera's slots](camera-slots-review.md)
 - [Independent review of the datagram calls](datagram-sessions-review.md)

@@ -130,7 +130,10 @@ def check_true_counts(history, rows):
 def check_replays(history):
     """Three seconds or more of unserved releases are replayed, unless the run ends or an operator stops it first."""
     keys = sorted(key for key in history.creations if key[0].startswith(("real", "pole", "bus")))
-    for (name, _, is_served), group in itertools.groupby(keys, lambda key: (*key[:2], key in history.served_keys)):
+    started_at_s = {key[:2]: history.creations[key][0] for key in reversed(keys)}
+    for (name, incarnation, is_served), group in itertools.groupby(
+        keys, lambda key: (*key[:2], key in history.served_keys)
+    ):
         gap_keys = list(group)
         start_s, run, _ = history.creations[gap_keys[0]]
         end_s = history.creations[gap_keys[-1]][0]
@@ -140,6 +143,7 @@ def check_replays(history):
         for fault in sorted(history.list_faults(end_s, math.inf, run.split("@")[0]), key=lambda fault: fault.start_s):
             due_s = fault.end_s + REPLAY_TIMEOUT_S if fault.start_s < due_s else due_s
         is_discarded = any(stop[0] < due_s and stop[2] > start_s - 5 for stop in history.list_stops(name))
+        is_discarded |= started_at_s.get((name, incarnation + 1), math.inf) < due_s  # another board has taken over
         if due_s < history.get_run_end_s(run) and not is_discarded and history.schedule != "restore":
             absent_count = sum(key not in history.accepted_replays for key in gap_keys)
             description = f"{start_s - history.start_s:.0f} to {end_s - history.start_s:.0f} s"
