@@ -38,4 +38,4 @@ The last two are in `experiments/camera_wait/`.
 ## What stands in the way
 
 - **The median follows the second slowest of 300 frames.** A typical frame is ready after 10 ms, but about one in 150 after 22 to 27. At 30 frames/s most of those were already 12 to 17 ms old before their detection. The earlier guess, an unused keyframe, is wrong: the traced runs used every keyframe. Timers on a busy Xeon showed no burst of the device's own CPU time or of its garbage collection, so the rig or the host is the suspect. Leaving more frames uncovered would lower the median and the share on time, and the share matters more.
-- **A tenth of a core is on a cliff.** The device needs 5.1 to 5.9 of its 6.7 ms. The four bad runs, at 5.5 ms or more, lost most frames to timeouts. Probably the wait had grown to cover the late frames. The code before these changes was not run in that job, so a regression is not excluded.
+- **A tenth of a core is on a cliff.** The device needs 5.1 to 5.9 of its 6.7 ms. The four bad runs, at 5.5 ms or more, lost most frames to timeouts. Probably the wait had grown to cover the late frames. The cliff is not new: side by side on the busy Xeon, 9908dcd4 had 36, 59 and 0%, and this code 47, 76 and 0%.
