@@ -149,12 +149,13 @@ the false alarms and the late reads below. The corrected checks were not applied
 | 4aef77ea | `split` 3 | 10 | 0 | 4,851 | 745; 743 | 12,840; 0 | 16 |
 | 4aef77ea | `versions` 3 | 17 | 6 | 61 | 986; 999 | 15,758; 6 | 260 |
 | 55181b87 | `restore` 4 | 13 | 5 | 0 | 669; 676 | 11,902; 1 | 75 |
+| c7bef643 | `power` 4 | 43 | 4 | 9,612 | 873; 873 | 12,306; 1 | 116 |
 
 ### What the load makes unjudgeable
 
 - **Shares on time.** Outside faults, the RTSP cameras offloaded from 63% of their frames, at a lag of 250 ms, to 99.8%.
   Local results are written late on a saturated machine too: up to 13% after 150 ms.
-- **14 of about 330,000 `offloaded` lines were read up to 17 ms late.** For the nine since 0edb1b6a, the reader recorded a stall of its own
+- **15 of about 340,000 `offloaded` lines were read up to 17 ms late.** For the ten since 0edb1b6a, the reader recorded a stall of its own
   from before the deadline. The first five arrived with other cameras' lines in one millisecond, which suggests the same.
 - **Failover.** A dead edge mostly cost 2 or 3 frames, and at times 4 to 8. In one saturated run it cost up to 34, while cameras of healthy
   edges lost as many.
