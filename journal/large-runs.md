@@ -137,3 +137,61 @@ The fleet never had 98%, so no recovery reached that goal. These are the times u
 ## The second large runs
 
 **The question.** The first ones left six obstacles, and each has had a remedy since: a cheaper simulated device and control process, a store that opens each disk once, accountants that defer calls, and enrolments that wait. With those, and with cameras spread by each host's measured speed, do 120,000 cameras reach 99%, and do 400,000 restart within 60 s? `crowds_in_phase.toml` runs for the first time. No single machine holds any of the three.
+
+They ran on 172 shared AMD EPYC virtual machines with 1,104 cores: 400 for 80 edges, 576 for 72 hosts of cameras, 64 for 32 feed services, 32 for the accountants, 24 for the store and 8 for the coordinators. Ten hosts of cameras lost a core or more in a test of 10 s, and got half a share. No host was left out, and the edges were placed without that test. The runs cost 745 core-hours.
+
+**The hypervisor withheld 5%, against 13% before, and the cameras and accountants had more cores. So these runs do not measure the code's gain.** [The control process](edge-control-process.md), [the simulated frame](simulated-frame-cost.md) and [the restart](fleet-restart.md) each have their own comparison.
+
+**The first run of 120,000 has no check.** Its live figures were like those below. At its end, 63 hosts read the store's members directly, were refused by the new limit on bulk calls, and failed. The rehearsal had only one such host. We corrected that read and repeated the run, which took the budget of `crowds_in_phase.toml`. That scenario has therefore still not run.
+
+| | `hard_traffic.toml`, at 55181b87 | `national_fleet.toml`, at 34d2e3d6 with that correction |
+| --- | --- | --- |
+| Cameras, and frames/s each | 120,000 at 15 | 400,000 at 5 |
+| On time before the first fault: all; the worst district | **99.8%**; 97.3% | **98.1%**; 96.2%, with a new version |
+| "Outside faults", which includes a restart's tail after 10 s: all; the worst district. The goal is 99%. | 97.6%; 96.1% | 94.3%; 92.1% |
+| Violations | None | None |
+| Rounds | 2 committed; 1 aborted in the outage | 2 committed |
+| Crossings/s; refused queries | 62,000; none | 56,000; 43 |
+| Servers' microseconds per answered frame: edges; feed; the others | 53; 10; 4 | 60; 14; 5 |
+| Their sum, over the 56 of [40,000 cameras](time-table-5.md#the-first-run); the goal is 1.3 | 1.20 | 1.42, at a third of the frames per camera |
+| `dpsplit status`, four calls; the goal is 5 s | | 2.8 to 3.2 s |
+
+Neither scenario watches single releases, so F1 was not measured.
+
+| One frame, in ms: median, 90%, slowest 1% | 120,000 | 400,000 | Limit |
+| --- | --- | --- | --- |
+| From the capture to the release | 26.5, 26.5, 26.5 | 26.5, 26.5, 26.5 | 11 |
+| On the network, in both directions | 48, 57.5, 88 | 50, 62.5, 143.5 | 42 |
+| On the edge | 3.5, 5.5, 14.5 | 3.5, 6.5, 25.5 | 0.02 |
+| **Capture to result** | **75, 87, 130** | **79, 94, 146** | **53** |
+
+| Phase: half of the cameras, 90%, the last | 120,000 | 400,000 |
+| --- | --- | --- |
+| The first session ever, with the statement's and the model's download | 13, 18, 33 s | 45, 68, 89 s |
+| First on-time frame, from the first capture | 0.2, 0.2, 0.6 s | 0.2, 0.3, 3.8 s |
+| Upload, in a round of 120 s | 64, 89, 120 s | 67, 110, 119 s |
+| New version in use, from its commit | 22 s, 40 s, not within the run | 36 s; the restart and the end came before 90% |
+
+| Cores, 120,000; 400,000 | Computing | Tunnels and other kernel work | Withheld by the hypervisor | On disk | Idle |
+| --- | --- | --- | --- | --- | --- |
+| Edges, 400 | 82; 110, of which 40 in control processes | 95; 108 | 18; 23 | 0.1; 0.2 | 196; 151 |
+| Device hosts, 576 | 128; 161 | 93; 101 | 33; 35 | 0.2; 0.3 | 313; 273 |
+| Feed, 64 | 16; 26 | 3; 3 | 2; 4 | 0.2; 0.3 | 43; 31 |
+| Store and accountants, 56 | 6; 8 | 3; 4 | 2; 2 | 0.2; 0.3 | 46; 42 |
+
+| Fault; the goal is 98% on time within 10 s | Result | In the first large runs |
+| --- | --- | --- |
+| An edge in a crash loop, one with 100 ms more delay, and a wiped copy of the counts | 95% had left each edge after 0.3 s. The worst ten seconds had 99.1%. | 0.8 and 11.6 s |
+| 20 of 80 edges fail | 98% after 4 s | Never 98% |
+| 8,000 cameras power on meanwhile, and a new version spreads | **Missed:** 94% at worst, and 98% after 17 s | Never 98% |
+| A third returns after 45 s, with its queues | 98% after 5 s | Never 98% |
+| Everything restarts | **Missed:** 98% 23 s after the servers' start, of which 9 s pass before the first frame | 46 s, to 92% |
+| 400,000 cameras restart; the goal is 60 s | 98% after 37 s | 49% after 80 s |
+
+### Why the last ones were last, and what stands in the way
+
+1. **One host of cameras in each run.** It had 68% and 60%, where the median host had 88% and 94% with the outages included. After the restart of everything, 1,427 cameras waited for over 10 s, and the four longest waits, of 85 s, were on that host. Those cameras had sessions, at several edges in turn, but stayed in `starting`. Moving on like that is what a camera does when a download fails. We did not keep that host's logs, and **do not know whether its tunnel or the product is at fault.** The fleet stayed at 98.7% afterwards.
+2. **A new version.** Each download is a TLS connection to an edge's control process, which is one thread. For 20 s it takes 400,000 cameras from 99% to 92 to 94%, and edges open 70,000 sessions to pass cameras on. Downloads belong in a process of their own, or in the sessions' datagrams.
+3. **The work per camera.** Control processes took 99 microseconds per camera and second, against 115, although their benchmark gained 40%. They are a third of the edges' time at 5 frames/s, which is why the ratio of 1.3 is missed.
+4. **15 frames/s for 400,000** needs about 1,400 edge cores and as many for the cameras. A cluster may have 2,048.
+5. **The store's start** is the 9 s before the first frame, and the accountants' rate the other 14.
