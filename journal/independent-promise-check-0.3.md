@@ -321,3 +321,7 @@ as the fleet's store, MQTT, rotation and several hosts were not run.
 - A statement takes over 3 s if the operator's command gets no CPU: 5.8 s on four saturated cores, before finding 9 was fixed.
 - In a video, the audit places a head at the top centre of a person's box. Of six rendered people, that region covered the face's centre
   in 73% of the frames for the tested pedestrian, and in 0 to 35% for the other five.
+
+## Power loss on eight machines
+
+Eight machines ran 440 devices with rounds of 15 s. The power was cut on a host of a store member, an accountant and a feed service, then on an edge, then on half of the devices, and then on all three store hosts at once. In that one run, no safety condition was violated, six versions committed, and every watched release entered the feed. On its nearly saturated hosts, L1 was 10.2 s, L5 11.0 s and L2 19.8 s.
