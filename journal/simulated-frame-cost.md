@@ -82,3 +82,17 @@ A failed host used to leave host 0 waiting in silence. Its error, a crash of one
 **`three_failures.toml` has no valid new run.** To save time we ran three at once on one machine, at 085d7ef3, expecting 5 cores each. They saturated it: 54 to 57% were on time, and every timing goal was missed. None had a violation or a refused version. A frame took 320 microseconds, probably because the scenario's uploads spread its devices over many nearly idle processes, whose batches take about 0.17 ms each even when empty.
 
 **`dead_zone.toml` has not run at its size.** An edge tracks about 50 segments a second, so its eight edges would need about 125 s for 50,000 segments, and the scenario leaves 100.
+
+## Old against new at 15,000 cameras
+
+The first 60 s of `steady.toml` ran alternately on one machine of 32 AMD EPYC cores. The new source's third run was ended by our own time limit before its report. No run had a violation.
+
+| | 9908dcd4 | c7bef643 |
+| --- | --- | --- |
+| On time in the worst district | 68.5, 99.2, 96.0% | 98.9, 99.996% |
+| The worst edge's p99, in ms | 83.5, 21.5, 27.5 | 20.5, 12.5 |
+| A precomputed device's microseconds per frame | 76, 60, 61 | 45, 43 |
+| An edge's microseconds per frame | 55, 37, 38 | 37, 36 |
+| CPU seconds that the hypervisor withheld | 128, 26, 71 | 47, 9 |
+
+So these 60 s show no regression, and one run met both goals. The on-time share follows the withheld time in all five runs, so only the gain in CPU time is established. The runs end before the first new version, which the run with 89.5% included.
