@@ -96,3 +96,15 @@ The first 60 s of `steady.toml` ran alternately on one machine of 32 AMD EPYC co
 | CPU seconds that the hypervisor withheld | 128, 26, 71 | 47, 9 |
 
 So these 60 s show no regression, and one run met both goals. The on-time share follows the withheld time in all five runs, so only the gain in CPU time is established. The runs end before the first new version, which the run with 89.5% included.
+
+## The three failures, with release 0.4.0
+
+`three_failures.toml` ran twice at aa562e49, alone on 32 Xeon cores. Neither run had a violation.
+
+| | First run | Second run |
+| --- | --- | --- |
+| Cores that the hypervisor withheld | 0.04 | 2.3 |
+| An edge's microseconds per frame | 117 | 203 |
+| D5; L3; the slowest version's propagation | 99.94%; 100%; 8 s | **98.4%; 65%; 38 s** |
+
+In the second run, the edge that took over most cameras had 6,725 frames/s and estimated its capacity at 6,341. The fleet fell to 33% for 5 s, although the machine averaged 12 idle cores. So a slightly overloaded edge can still lose far more than its excess, as [the starved workers](edge-starved-workers.md) do.
