@@ -56,6 +56,7 @@ def test_stalled_v4l2_camera_is_opened_again(tmp_path, pytestconfig):
     subprocess.run(["gcc", "-shared", "-fPIC", "-o", library_path, mock_path], check=True)
     (tmp_path / "frame.yuv").write_bytes(bytes(640 * 480 * 2))
     variables = {"LD_PRELOAD": str(library_path), "V4L2_MOCK_DIRECTORY": ".", "V4L2_MOCK_VIDEO": "frame.yuv"}
+    variables["MALLOC_PERTURB_"] = "165"  # a use of the closed container then crashes every time
     options = {"cwd": tmp_path, "env": os.environ | variables, "stderr": subprocess.STDOUT, "timeout": 60}
     assert b"stalled; reconnecting" in subprocess.check_output([sys.executable, "-c", V4L2_PROGRAM], **options)
 

@@ -123,19 +123,39 @@ def _build_options(source: VideoSource) -> dict[str, str]:
     return _OPTIONS[source.kind] | ({"ca_file": authority_path} if authority_path else {})
 
 
+def _copy_next_packet(stream: av.VideoStream) -> "av.Packet[Any] | None":
+    """Return None at the end of the stream."""
+    with contextlib.closing(stream.container.demux(stream)) as packets:  # type: ignore[attr-defined]
+        packet = next(packets)
+    if packet.dts is None and not packet.size:
+        return None
+    copy: av.Packet[Any] = av.Packet(packet.size)
+    copy.update(packet)
+    copy.stream = stream
+    for name in ("time_base", "pts", "dts", "duration", "is_keyframe", "is_corrupt"):
+        setattr(copy, name, getattr(packet, name))
+    return copy
+
+
+def _copy_packets(stream: av.VideoStream) -> Iterator["av.Packet[Any]"]:
+    """A V4L2 packet, and a raw frame made of it, write to their container when freed, even after it has closed."""
+    return iter(lambda: _copy_next_packet(stream), None)
+
+
 def demux_packets(stream: av.VideoStream) -> Iterator["av.Packet[av.VideoStream]"]:
     """Repeat a read after EAGAIN, which a V4L2 device returns between its frames, and a file within damaged data."""
     container, read_at_s = stream.container, time.monotonic()
+    is_v4l2 = "v4l2" in container.format.name
     while True:
         try:
-            for packet in container.demux(stream):  # type: ignore[attr-defined]
+            for packet in _copy_packets(stream) if is_v4l2 else container.demux(stream):  # type: ignore[attr-defined]
                 yield packet
                 read_at_s = time.monotonic()
             return
         except BlockingIOError:
             if time.monotonic() > read_at_s + STALL_TIMEOUT_S:
                 raise TimeoutError(errno.ETIMEDOUT, "its data has stalled") from None
-            if "v4l2" in container.format.name:
+            if is_v4l2:
                 time.sleep(_POLL_INTERVAL_S)
 
 
